@@ -11,6 +11,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/keyspace"
 	"shoal/internal/pace"
@@ -163,6 +164,7 @@ func (f *FS) freeze(ctx context.Context, s *Snapshot) error {
 	if len(slices.DeleteFunc(siblings, Snapshot.IsTemporary)) > MaxSnapshots {
 		return ErrTooManySnapshots
 	}
+	beforeCut := f.now()
 	cut, err := f.session.MakeCut(ctx)
 	if err != nil {
 		return err
@@ -180,6 +182,13 @@ func (f *FS) freeze(ctx context.Context, s *Snapshot) error {
 	}
 	ready := *s
 	ready.State, ready.Cut, ready.Created = schema.SnapshotReady, cut, created
+	if !s.IsTemporary() && f.session.Map().Has(cluster.SnapshotAncestors) {
+		above, err := f.findAncestors(ctx, s.Project, cut, beforeCut)
+		if err != nil {
+			return err
+		}
+		ready.Ancestors = schema.AncestorsOf(above)
+	}
 	err = f.editSnapshot(ctx, s.Project, s.Name, func(found *Snapshot) error {
 		if *found != *s {
 			return fmt.Errorf("%w: it has been deleted meanwhile", ErrNoSnapshot)

@@ -549,6 +549,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [EXPORT7](export7-resent-remove-gets-estale.md) | A resent REMOVE got ESTALE, and Linux removed a newer file |
 | [EXPORT3](export3-killed-waiter-keeps-its-lock.md) | A waiter that was killed kept its NLM lock for good |
 | [LIMIT3](limit3-resend-after-a-long-cut.md) | After a cut of 150 s, Linux's resent REMOVE and WRITE destroyed newer data |
+| [RESEND1](resend1-other-clients-after-a-long-cut.md) | A client other than Linux's can have its call take effect twice after a long cut |
 | [EXPORT8](export8-truncation-skipped-behind-a-balancer.md) | Behind a balancer, `O_TRUNC` was skipped, and the old tail stayed |
 | [ROOM5, RECORD3](room5-limit-costs-a-mount-its-locks.md) | One project's limit of rate cost a mount its locks and open files in another |
 | [ROOM3](room3-restore-spends-the-reserve.md) | A restore spent the reserve for deletes |
@@ -622,7 +623,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [LOG18](log18-two-keys-hold-a-share.md) | Two access keys can hold a part of a front-end's memory. It is open |
 | [LOG19](log19-locks-through-many-front-ends.md) | A client of very many front-ends can use up the room for locks. It is open |
 | [LOG22](log22-files-held-now-and-then.md) | Removed files that are held only now and then escape a quota. It is open |
-| [LOG23](log23-healthy-enclosures-are-avoided.md) | On starved hosts, healthy enclosures can be avoided. It is open |
+| [LOG23](log23-healthy-enclosures-are-avoided.md) | On starved hosts, healthy enclosures could be avoided |
 | [LOG34](log34-recovery-from-older-drives.md) | A cluster that is recovered from drives older than its upgrade forgets its features. It is open |
 | [LOG35](log35-no-strip-makes-way.md) | A full cluster may not finish its rebuild onto drives that are only just large enough. It is open |
 | [LOG36](log36-damaged-for-good.md) | Status says "damaged" for good once a page has been written off. It is open |
