@@ -11,3 +11,8 @@ It is open. A tester of full clusters found it at 613619b0.
 - Refuse clients while the hosts' free space is under two segments. The probes and the sessions' reports are a second old, and open segments have yet to take their room, so a crowd would overrun the margin.
 - Count only written zones towards the reserve. That keeps a reserve, but there is none to begin with.
 - Have each drive allocate the reserve's room in advance, and give it only to Ops that say that they clean. That is exact, and also holds against other programs. It needs a new flag in the fabric, and the second rule to refill it.
+
+**Holes make it worse.** A freed zone counts as written, but [a hole](../design/columns.md) in it has no room on the host. A stripe that meets one is refused, its segment is closed half empty, and the zone is shunned.
+So even deleting everything may not bring writing back. In virtual time, with a quarter of every stripe skipped, 12 MiB could not be written where 40 had been deleted. With no holes they could.
+On real processes that skipped at random, 158 MiB were deleted and 49 written again. With enclosures that stopped in turn writing did resume, but the hosts had filled at 65 MiB, against 189 with no fault.
+That figure includes the garbage of overdue stripes, and of 68 requests that timed out and were sent again. Punching a freed zone out of its file would cure this case, but drives can wipe only Fast.

@@ -101,6 +101,18 @@ A test fills a cluster that skips a third of its data strips for as long as it m
 
 Skipping one enclosure of four costs half as much space again. So with fewer than eight, only one that is stuck is skipped.
 
+## What a tester found
+
+Somebody who had not written this tried to break it, and lost no data. There were three finds.
+
+- **A late mask was taken for rot.** A repair of an open segment read a stripe under no mask, its owner then acked it, and every drive of the segment was blamed. A flaw now counts only under the mask that it was read with.
+- **A dead owner's segment waited for a whole round of cleaning** to be adopted, and so rebuilt. Beside a slowed cleaner it had no parity for 8 minutes of virtual time, against under 5 s without columns. Rebuilding now adopts it.
+- **Holes have no room on a full host.** That is open, as a part of [ROOM1](../bugs/room1-full-hosts-never-clean.md).
+
+On 12 enclosures that stopped at random, pairs of drives were emptied, rotted and put back. Meanwhile owners were paused and killed, everything was killed, or an enclosure was lost. None of 67,901 operations was wrong.
+A cluster with stopping enclosures took 1,097 MiB, and a calm one 1,107. A build that skipped, and wrote stripes again, at random passed the audit of drives and of heirs, and an upgrade from 25d8cf4e.
+Not tried with masks were power cuts that lose unsynced writes, growing, and native mounts beyond that audit.
+
 ## Restores
 
 They are not cured. RESTORES
