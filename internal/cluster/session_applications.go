@@ -29,9 +29,11 @@ const (
 	crowdedFrom          = 8
 	applicationSlots     = 256
 	firstApplicationSlot = MaxSessions - applicationSlots
-	// An applicant looks for itself in the map so many times, before it admits itself.
-	applicationPolls    = 4
-	applicationInterval = 250 * time.Millisecond
+	// An applicant looks for itself in the map so many times, before it admits itself. An epoch
+	// costs more with each session, so it waits for applicationShare per session between looks, up to a limit.
+	applicationPolls       = 4
+	applicationShare       = 10 * time.Millisecond
+	maxApplicationInterval = 250 * time.Millisecond
 	// maxApplications bounds how often a joiner goes back to that, when others have been admitted without it.
 	maxApplications = 4
 )
@@ -83,7 +85,8 @@ func (s *Session) joinCrowd(ctx context.Context, first *Map, self SessionInfo) (
 		if !slices.ContainsFunc(found[:], self.isSameRun) {
 			s.apply(ctx, m, found, self)
 		}
-		_ = pace.Sleep(ctx, s.rng.around(applicationInterval)) // Refresh watches ctx.
+		interval := min(applicationShare*time.Duration(len(m.Sessions)), maxApplicationInterval)
+		_ = pace.Sleep(ctx, s.rng.around(interval)) // Refresh watches ctx.
 	}
 }
 
@@ -95,7 +98,7 @@ func (s *Session) atDesk(ctx context.Context, m *Map, do func(port) ([]byte, err
 	if !found {
 		return nil, fabric.ErrUnreachable
 	}
-	ctx, cancel := context.WithTimeout(ctx, applicationPolls*applicationInterval)
+	ctx, cancel := context.WithTimeout(ctx, applicationPolls*maxApplicationInterval)
 	defer cancel()
 	answers, err := gather(ctx, []DriveID{desk}, func(id DriveID) ([]byte, error) { return do(s.links.port(m, id)) }, nil)
 	return answers[desk], err

@@ -226,8 +226,9 @@ func TestFullSize(t *testing.T) {
 		took := s.joinAtOnce(80)
 		s.Logf("80 joined in %v", took)
 		time.Sleep(time.Second)
-		if m := s.latest(); took > 5*time.Second || m.Epoch != 81 {
-			s.Errorf("joining took %v and %d epochs", took, m.Epoch-1)
+		joined := s.latest()
+		if took > 5*time.Second || joined.Epoch > 21 || joined.NextSession != 81 || len(joined.Sessions) != 80 {
+			s.Errorf("joining took %v and %d epochs, and left %d sessions", took, joined.Epoch-1, len(joined.Sessions))
 		}
 
 		before := s.hosts[40].Stats()
@@ -241,7 +242,7 @@ func TestFullSize(t *testing.T) {
 		}
 		took = s.within(8*time.Second, "20 evicted", func(m *Map) bool { return len(m.Sessions) == 60 })
 		s.Logf("20 evicted after %v", took)
-		if epochs := s.latest().Epoch - 81; epochs != 1 {
+		if epochs := s.latest().Epoch - joined.Epoch; epochs != 1 {
 			s.Errorf("20 evictions took %d epochs", epochs)
 		}
 
