@@ -130,6 +130,7 @@ func (l *link) takeDown(p *path) {
 
 // revive tries new paths through a server until the enclosure answers on one.
 func (l *link) revive(server int) {
+	wentDown := uptime()
 	for pause := minRedialPause; ; pause = min(2*pause, maxRedialPause) {
 		select {
 		case <-l.closed:
@@ -139,7 +140,7 @@ func (l *link) revive(server int) {
 		p := l.newPath(server)
 		timeout := time.AfterFunc(trialTimeout, func() { p.fail(errSilent) })
 		err := p.ping()
-		if isPrompt := timeout.Stop(); err != nil && isPrompt {
+		if isPrompt := timeout.Stop(); err != nil && isPrompt && uptime()-wentDown >= restartTime {
 			l.noteRefusal(server)
 		}
 		if err == nil && l.isFitToReturn(server) && l.admit(p) {

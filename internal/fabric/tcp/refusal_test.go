@@ -54,3 +54,18 @@ func TestServersThatRefuseInTurnFailNoOp(t *testing.T) {
 		r.servers[turn%2].Restart()
 	}
 }
+
+func TestALinkLeavesAnEnclosureTimeToRestart(t *testing.T) {
+	t.Parallel()
+	r := smallRig(t, false)
+	link := r.Dial()
+	defer link.Close()
+	if err := fabrictest.Do(link, new(fabric.Op)); err != nil {
+		t.Fatal(err)
+	}
+	killed := time.Now()
+	r.enclosure.Kill()
+	if err := fabrictest.Do(link, new(fabric.Op)); time.Since(killed) < 300*time.Millisecond {
+		t.Errorf("got %v after only %v", err, time.Since(killed))
+	}
+}
