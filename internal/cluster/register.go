@@ -203,6 +203,10 @@ func (r *register) look(ctx context.Context) (view, error) {
 					return view{}, err
 				}
 			}
+			// After a pause, guide may be of a history that only a few witnesses still hold.
+			if err := r.links.checkOneHistory(guide, guide, headers); err != nil {
+				return view{}, err
+			}
 			v.chosen = guide
 		}
 		for _, h := range headers {
@@ -292,6 +296,30 @@ func (r *register) induct(ctx context.Context, base, m *Map) error {
 		}
 		return p.update(h, copyOfBase)
 	}, nil)
+	return err
+}
+
+// catchUp gives the chosen map m to a witness that is late with it, as its proposer would have done if that
+// had not stopped at a quorum. The header late must not be blank. It takes no epoch, since the witness keeps its promise,
+// and has the same vote as before. An old disk is no sounder for this: it is the epoch which records its restart that mends it.
+func (r *register) catchUp(ctx context.Context, m *Map, id DriveID, late header) error {
+	ctx, cancel := context.WithTimeout(ctx, auditInterval)
+	defer cancel()
+	// After a rollback the witness may be of another history. A look that follows the reading of its header shows that.
+	if latest, err := r.change(ctx, nil); err != nil || latest.Epoch != m.Epoch {
+		return err
+	}
+	body, err := encodeMap(m)
+	if err != nil {
+		return err
+	}
+	copyOfMap := commit(accepting(ballot{}, m.Epoch, body), body)
+	_, err = r.links.port(m, id).update(late, func(h header) (header, []byte, error) {
+		if h.raw != late.raw {
+			return h, nil, errContended
+		}
+		return copyOfMap(h)
+	})
 	return err
 }
 

@@ -15,10 +15,10 @@ import (
 // playFork lets the map go on for some epochs, and then restores all but the last enclosure from
 // before those. That one is off, and a front-end has gone on without it.
 func playFork(t *testing.T, lostEpochs int, script func(s *scene, survivor *Session, leftOut *sim.Enclosure)) {
-	playForkWithout(t, (*sim.Enclosure).Kill, lostEpochs, script)
+	playForkWithout(t, func(_ *scene, e *sim.Enclosure) { e.Kill() }, lostEpochs, script)
 }
 
-func playForkWithout(t *testing.T, takeAway func(*sim.Enclosure), lostEpochs int, script func(*scene, *Session, *sim.Enclosure)) {
+func playForkWithout(t *testing.T, takeAway func(*scene, *sim.Enclosure), lostEpochs int, script func(*scene, *Session, *sim.Enclosure)) {
 	playOn(t, clustertest.Options{Seed: 1, Enclosures: 5, Drives: 2}, 1, func(s *scene) {
 		first := s.sessions[0]
 		m := first.Map()
@@ -34,7 +34,7 @@ func playForkWithout(t *testing.T, takeAway func(*sim.Enclosure), lostEpochs int
 		}
 		time.Sleep(time.Second)
 		s.killFrontends()
-		takeAway(s.Enclosure(int(last)))
+		takeAway(s, s.Enclosure(int(last)))
 		for id, c := range copies {
 			s.Drive(m, id).RollBack(c)
 		}
@@ -68,6 +68,31 @@ func TestNobodyFollowsTheHistoryThatARestoreLeftBehind(t *testing.T) {
 	})
 }
 
+// The sleeper knows the last map of the history that was lost, and the enclosure that was left out still has that.
+func TestASessionThatSleptThroughARestoreOverwritesNoWitness(t *testing.T) {
+	const lostEpochs = 100
+	var sleeper *sim.Host
+	takeAway := func(s *scene, e *sim.Enclosure) {
+		_, sleeper = s.Join(s.T)
+		time.Sleep(time.Second)
+		sleeper.Pause()
+		e.Kill()
+	}
+	playForkWithout(t, takeAway, lostEpochs, func(s *scene, survivor *Session, leftOut *sim.Enclosure) {
+		s.killFrontends()
+		leftOut.Restart()
+		sleeper.Resume()
+		time.Sleep(time.Minute)
+		sleeper.Kill()
+		leftOut.Kill()
+		joiner, err := s.tryJoin(Options{})
+		s.must(err)
+		if m := joiner.Map(); m.Epoch > lostEpochs || !m.Live(survivor.ID()) {
+			s.Errorf("the cluster is at epoch %d, with sessions %v", m.Epoch, m.Sessions)
+		}
+	})
+}
+
 func TestADriveOfAnotherHistoryStaysOutUntilItIsEmptied(t *testing.T) {
 	const lostEpochs = 10
 	playFork(t, lostEpochs, func(s *scene, survivor *Session, leftOut *sim.Enclosure) {
@@ -88,7 +113,7 @@ func TestADriveOfAnotherHistoryStaysOutUntilItIsEmptied(t *testing.T) {
 
 func TestAnEnclosureThatWasOnlyOutOfReachDuringARestoreStaysOut(t *testing.T) {
 	const lostEpochs = 10
-	playForkWithout(t, (*sim.Enclosure).Freeze, lostEpochs, func(s *scene, survivor *Session, leftOut *sim.Enclosure) {
+	playForkWithout(t, func(_ *scene, e *sim.Enclosure) { e.Freeze() }, lostEpochs, func(s *scene, survivor *Session, leftOut *sim.Enclosure) {
 		for range lostEpochs {
 			s.must(survivor.Renew(survivor.Map()))
 		}
