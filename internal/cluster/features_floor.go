@@ -28,11 +28,6 @@ const (
 	snapshots  Feature = "snapshots"
 )
 
-// These are part of the floor, so their checks can go.
-const (
-	SpanReferences Feature = "span-references"
-)
-
 // IsBelowFloor reports whether the cluster needs 'shoal upgrade' before this build can serve it.
 func (m *Map) IsBelowFloor() bool { return m.checkFloor() != nil }
 

@@ -62,7 +62,14 @@ func anySession(SessionID) bool { return true }
 // All of them were alive at lastBeat, which is zero if that is not known.
 func (m *Map) noteDeaths(dead []SessionID, lastBeat, now time.Time) {
 	isDeadFrontend := func(x SessionInfo) bool { return !x.Tool && slices.Contains(dead, x.ID) }
-	if !m.Has(LateResends) || !slices.ContainsFunc(m.Sessions, isDeadFrontend) {
+	if slices.ContainsFunc(m.Sessions, isDeadFrontend) {
+		m.noteUnanswered(lastBeat, now)
+	}
+}
+
+// noteUnanswered is noteDeaths for sessions that m need not list.
+func (m *Map) noteUnanswered(lastBeat, now time.Time) {
+	if !m.Has(LateResends) {
 		return
 	}
 	// A session can go on committing until the drives have heard of its eviction.
