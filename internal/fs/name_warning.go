@@ -24,8 +24,9 @@ func (f *FS) Warn(ctx context.Context, c Caller, client []byte, dir Ino, name st
 		to := schema.DecodeEntry(tx.Get(key)).Link
 		id := xxhash.Sum64(codec.Writer(nil).Bytes(client).String(name).Word(uint64(to.Ino)).Word(to.LinkGeneration))
 		w.key = dir.Numbered(schema.OpRecord, id|1)
-		if given := tx.Get(w.key); given != nil {
-			isDue = uint64(schema.DecodeEntry(given).Ino) == c.OpID
+		// The sweep may leave a warning for far longer than a second try can take.
+		if given := schema.DecodeEntry(tx.Get(w.key)); !schema.Forgotten(given.Written, f.now()) {
+			isDue = uint64(given.Ino) == c.OpID
 			return nil
 		}
 		if f.onlyDeletes.Load() {

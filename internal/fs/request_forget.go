@@ -28,17 +28,23 @@ func (f *FS) rememberedOps(e *schema.Entry, now Time) []schema.Op {
 	return slices.DeleteFunc(slices.Clone(e.Ops), func(o schema.Op) bool { return f.mayForget(o.At, now) })
 }
 
-// Once metadata is short, the sweep keeps no id for longer than schema.TombstoneTTL.
-// Otherwise front-ends that kept dying could have the cluster refuse all writers for a day.
+// keepsIDsBriefly reports whether the sweep keeps no id, and no attempt's note, for longer than schema.TombstoneTTL.
+// Otherwise front-ends that kept dying, or a storm of conditional changes, could fill the metadata with them.
+// It begins before writers are refused, since the sweep stops as soon as it has brought the fill below its limit.
+func (f *FS) keepsIDsBriefly() bool { return f.noLocks.Load() || f.tight.Load() }
 
 // maySweepEntry reports whether an entry, or a record of that form, is a tombstone or an id that may go.
-func (f *FS) maySweepEntry(kind byte, value []byte, now Time) bool {
-	e := schema.DecodeEntry(value)
+func (f *FS) maySweepEntry(r txn.Record, now Time) bool {
+	dir, kind, _ := schema.ParseKey(r.Key)
+	e := schema.DecodeEntry(r.Value)
 	isName := kind == schema.EntryRecord && e.Ino != 0
+	isNote := kind == schema.EntryRecord && dir == schema.NoInode
 	switch {
+	case isNote && f.keepsIDsBriefly():
+		return schema.Forgotten(e.Written-noteLifetime, now)
 	case isName || !schema.Forgotten(e.Written, now):
 		return false
-	case f.tight.Load():
+	case f.keepsIDsBriefly():
 		return true
 	case kind == schema.OpRecord:
 		return f.mayForget(e.Written, now)
@@ -53,7 +59,7 @@ func (f *FS) sweepReceipts(ctx context.Context, r txn.Record, now Time) (mayGo b
 		return false
 	}
 	isNeeded := func(r schema.Receipt) bool { return !f.mayForget(r.At, now) }
-	mayGo = f.tight.Load() || !slices.ContainsFunc(all.List, isNeeded) && f.mayForgetUpTo(all.Spilled, now)
+	mayGo = f.keepsIDsBriefly() || !slices.ContainsFunc(all.List, isNeeded) && f.mayForgetUpTo(all.Spilled, now)
 	ino, kind, _ := schema.ParseKey(r.Key)
 	if kind != schema.ChunkRecord || !all.EndsUnfinished() {
 		return mayGo

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"shoal/internal/fs"
+	"shoal/internal/keyspace"
 	"shoal/internal/txn"
 )
 
@@ -128,6 +129,57 @@ func TestAHalfDoneWriteWhoseReceiptIsKeptMovesTheCtimeOnce(t *testing.T) {
 		}
 		if ctimes[1] == ctimes[0] || s.stat("f").Ctime != ctimes[1] {
 			s.Errorf("the ctime was %v before each pass, and is %v", ctimes, s.stat("f").Ctime)
+		}
+	})
+}
+
+// The sweep must begin before any client is refused, or it would hold the metadata at the limit.
+func TestWhatIsKeptForLateCopiesGivesWayBeforeWritersAreRefused(t *testing.T) {
+	play(t, func(s *scene) {
+		s.do(s.put("k", "old"))
+		count := func() (records int) {
+			time.Sleep(outage)
+			s.sweep()
+			for _, prefix := range [][]byte{{keyspace.Inodes}, {keyspace.Lanes}} {
+				s.Must(s.b.DB.Scan(s.Context(), prefix, keyspace.End(prefix), func(_, _ []byte) bool { records++; return true }))
+			}
+			return records
+		}
+		s.do(s.remove("k"))
+		time.Sleep(outage)
+		s.Must(s.b.ReapLingering(s.Context()))
+		before := count()
+		s.do(s.putIfAbsent("k", "new", 1, 1), s.remove("k"))
+		s.evict()
+		time.Sleep(outage)
+		s.Must(s.b.ReapLingering(s.Context()))
+		if kept := count() - before; kept != 2 {
+			s.Errorf("%d records are kept, want a note and a tombstone", kept)
+		}
+		s.b.PretendNoRoomForLocks()
+		if kept := count() - before; kept != 0 {
+			s.Errorf("%d records are kept while metadata is short", kept)
+		}
+	})
+}
+
+// A warning has the form of an id. If it lasted as long, a new CREATE would pass for the second try of an old one.
+func TestADeathDoesNotProlongAWarning(t *testing.T) {
+	play(t, func(s *scene) {
+		s.build("f=old")
+		isWarned := func() bool {
+			_, isDue, err := s.b.Warn(s.Context(), s.caller(), []byte("client"), s.ino("."), "f")
+			s.Must(err)
+			return isDue
+		}
+		if !isWarned() || isWarned() {
+			s.Fatal("only the first of two tries must be refused")
+		}
+		s.evict()
+		time.Sleep(outage)
+		s.sweep()
+		if !isWarned() || isWarned() {
+			s.Error("only the first of two later tries must be refused")
 		}
 	})
 }

@@ -31,7 +31,7 @@ const (
 	// guardLimit is the share that may be filled by the records which keep a held copy of a request from taking
 	// effect: those of retries, and the stamps of refusals. Beyond it, a request that needs one is told to try again.
 	guardLimit = 0.95
-	// From lockLimit on, the sweep packs leaves, until no more than packedLimit of the cells are in use.
+	// From lockLimit on, the sweep packs leaves, until no more than packedLimit of the cells are in use. See also keepsIDsBriefly.
 	packedLimit = 0.70
 	// bytesPerFile is about what a file with one extent takes in the cells.
 	bytesPerFile = 280

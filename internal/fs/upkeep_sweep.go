@@ -182,7 +182,7 @@ func (f *FS) Sweep(ctx context.Context, m *cluster.Map, records []txn.Record) er
 				suspects = append(suspects, n)
 			}
 		case kind == schema.EntryRecord || kind == schema.OpRecord:
-			if f.maySweepEntry(kind, r.Value, now) {
+			if f.maySweepEntry(r, now) {
 				expired = append(expired, r)
 			}
 		case schema.IsReceiptsKey(r.Key):
