@@ -164,30 +164,13 @@ func (f *FS) freeze(ctx context.Context, s *Snapshot) error {
 	if len(slices.DeleteFunc(siblings, Snapshot.IsTemporary)) > MaxSnapshots {
 		return ErrTooManySnapshots
 	}
-	beforeCut := f.now()
-	cut, err := f.session.MakeCut(ctx)
-	if err != nil {
-		return err
-	}
-	created := f.now()
-	// A removal that has not committed by now starts again because of the cut, and then finds the record.
-	err = f.run(ctx, func(tx *txn.Tx) error {
-		if !watchInode(tx, s.Project, nil).Exists() || isInRemovedTree(tx, s.Project) {
-			return ErrNotFound
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	ready := *s
-	ready.State, ready.Cut, ready.Created = schema.SnapshotReady, cut, created
-	if !s.IsTemporary() && f.session.Map().Has(cluster.SnapshotAncestors) {
-		above, err := f.findAncestors(ctx, s.Project, cut, beforeCut)
-		if err != nil {
+	// If a directory above the project is moved during a cut, nothing tells what lay above that. So another cut is made.
+	const maxCuts = 3
+	ready, isPlaced := *s, false
+	for cuts := 0; !isPlaced && cuts < maxCuts; cuts++ {
+		if ready, isPlaced, err = f.cutFor(ctx, *s); err != nil {
 			return err
 		}
-		ready.Ancestors = schema.AncestorsOf(above)
 	}
 	err = f.editSnapshot(ctx, s.Project, s.Name, func(found *Snapshot) error {
 		if *found != *s {
@@ -200,6 +183,30 @@ func (f *FS) freeze(ctx context.Context, s *Snapshot) error {
 		*s = ready
 	}
 	return err
+}
+
+// cutFor makes a cut, and returns the record that would make a pending snapshot ready with it.
+// isPlaced is false if that lacks ancestors which it should have.
+func (f *FS) cutFor(ctx context.Context, s Snapshot) (ready Snapshot, isPlaced bool, _ error) {
+	beforeCut := f.now()
+	cut, err := f.session.MakeCut(ctx)
+	if err != nil {
+		return s, false, err
+	}
+	s.State, s.Cut, s.Created = schema.SnapshotReady, cut, f.now()
+	// A removal that has not committed by now starts again because of the cut, and then finds the record.
+	err = f.run(ctx, func(tx *txn.Tx) error {
+		if !watchInode(tx, s.Project, nil).Exists() || isInRemovedTree(tx, s.Project) {
+			return ErrNotFound
+		}
+		return nil
+	})
+	if err != nil || s.IsTemporary() || !f.session.Map().Has(cluster.SnapshotAncestors) {
+		return s, true, err
+	}
+	above, err := f.findAncestors(ctx, s.Project, cut, beforeCut)
+	s.Ancestors = schema.AncestorsOf(above)
+	return s, slices.Contains(above, Root), err
 }
 
 // DeleteSnapshot ends a snapshot. Upkeep then frees what only that has held. It checks no permissions.
