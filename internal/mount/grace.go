@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -31,6 +32,8 @@ const (
 	// sleepPatience ends the wait for a thread to fall asleep after its request, or to wake at its answer.
 	// It does so at once, unless /proc is of another namespace and shows a stranger.
 	sleepPatience = time.Second
+	// countPatience ends the wait for a thread's count of reads. An exec locks that, and may itself be waiting for the mount.
+	countPatience = 20 * time.Millisecond
 	// sweptReaders is how many of one file are kept before those that have ended are sought.
 	sweptReaders = 256
 )
@@ -63,11 +66,39 @@ func (p progress) hasGoneOnFrom(earlier progress) bool {
 	return p.sleeps != earlier.sleeps || p.ticks >= earlier.ticks+graceTicks
 }
 
+// countEndedReads begins to fetch the count that the kernel raises as each of a thread's reads returns. It is "" if the mount may not see it.
+// It spares the wait for one that has read the file, and has been computing since.
+func countEndedReads(thread uint32) (await func() string) {
+	result := make(chan string, 1)
+	go func() {
+		counts, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/io", thread))
+		_, rest, _ := strings.Cut(string(counts), "syscr: ")
+		count, _, _ := strings.Cut(rest, "\n")
+		result <- count
+	}()
+	return func() string {
+		select {
+		case count := <-result:
+			return count
+		case <-time.After(countPatience):
+			return ""
+		}
+	}
+}
+
+func hasEndedARead(thread uint32, endedBefore string) bool {
+	if endedBefore == "" {
+		return false
+	}
+	ended := countEndedReads(thread)()
+	return ended != "" && ended != endedBefore
+}
+
 // A grace knows the threads that a raise of one file's size may have to wait for. It is safe for concurrent use.
 type grace struct {
 	mu sync.Mutex
-	// readers have begun a read that may reach beyond the kernel's size.
-	readers map[uint32]bool
+	// readers have begun a read that may reach beyond the kernel's size. Each has its count of ended reads as of that moment.
+	readers map[uint32]string
 	// changer has been answered a change of attributes, or is 0. asleep is where it stood then.
 	changer    uint32
 	asleep     progress
@@ -75,16 +106,23 @@ type grace struct {
 }
 
 // noteReader is for a GETATTR that names an open file. Each such read of the pages sends one first, unless attributes are cached.
-func (g *grace) noteReader(thread uint32) {
+// beforeAnswer must follow. The thread's reads are counted meanwhile, so that the request does not wait for that.
+func (g *grace) noteReader(thread uint32) (beforeAnswer func()) {
+	g.setReader(thread, "")
+	count := countEndedReads(thread)
+	return func() { g.setReader(thread, count()) }
+}
+
+func (g *grace) setReader(thread uint32, ended string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.readers == nil {
-		g.readers = map[uint32]bool{}
+		g.readers = map[uint32]string{}
 	}
-	if !g.readers[thread] && len(g.readers)%sweptReaders == 0 {
-		maps.DeleteFunc(g.readers, func(other uint32, _ bool) bool { return hasGone(other) })
+	if _, isKnown := g.readers[thread]; !isKnown && len(g.readers)%sweptReaders == 0 {
+		maps.DeleteFunc(g.readers, func(other uint32, _ string) bool { return hasGone(other) })
 	}
-	g.readers[thread] = true
+	g.readers[thread] = ended
 }
 
 // forgetReaders is for the last close.
@@ -100,8 +138,10 @@ func (g *grace) awaitReaders(ctx context.Context) error {
 	readers := maps.Clone(g.readers)
 	g.mu.Unlock()
 	began := map[uint32]progress{}
-	for thread := range readers {
-		began[thread] = progressOf(thread)
+	for thread, endedBefore := range readers {
+		if now := progressOf(thread); now.isRunnable && !hasEndedARead(thread, endedBefore) {
+			began[thread] = now
+		}
 	}
 	for thread, first := range began {
 		for now := first; now.isRunnable && !now.hasGoneOnFrom(first); now = progressOf(thread) {

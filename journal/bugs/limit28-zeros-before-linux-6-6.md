@@ -36,3 +36,20 @@ The wait for readers, and that for a drop, close races that were found by readin
 **Limits.** Threads that the mount cannot see are not waited for, nor are readers that send no GETATTR: `sendfile`, and any with `cache`. `sendfile` stays with DOCK4, whose marked test now uses a mount that cannot see.
 The rest is open, since a mount could refuse such set-ups: `AnUnseenReaderOfAGrowingFileFindsNoZerosOnOldLinux` is expected to fail.
 By reading, a signal that wakes a thread just before its answer is sent can pass for its next sleep.
+
+## What a tester found
+
+A thread that had read the file once was waited for at every growth, for as long as the file stayed open. The wait is for CPU time, so a starved thread held up every other reader.
+The mount now notes the thread's `syscr` in `/proc` while it serves the GETATTR. The kernel raises that as a read returns, so a thread whose count has moved has left.
+
+| One read of new bytes, with `--as-on-old-linux`, in ms | Before | After |
+|---|---|---|
+| Alone | 1 to 4 | 1 to 4 |
+| An earlier reader is computing | 52 to 71 | 3 to 4 |
+| It does so at nice 19, beside two busy threads on its core | 4,655 to 5,357 | 2 to 4 |
+| Such a thread has made one `fchmod`: only the first read waits | 3,468 | 3,017 |
+| The reader is stopped, or gets a signal every 0.5 ms | 1 to 34 | 2 to 14 |
+
+By reading, an `exec` locks that file of `/proc`, and before Linux 5.7 does so while it reads the program. So the count is fetched by a goroutine that may be left behind.
+A read at the end of a file took 622, 380 and 462 µs, against 506, 482 and 399 without the count, on a busy machine.
+The wait remains where the mount may not trace the reader. `ARaiseDoesNotWaitForAThreadWhoseReadHasReturned` and `ARaiseWaitsForARunnableThreadThatHasEndedNoRead` hold the two sides.
