@@ -28,3 +28,5 @@ A tester found that the mark came only after the 5 s that a stop waits. A proces
 
 **Limit.** If the owner is down when the mistaken enclosure starts, that opens the drive like any misplaced one. The cluster writes nothing to it, and status says DRIVE_MISPLACED.
 The owner then refuses to start, and names the drive.
+
+**On real processes,** a tester saw those two outcomes. The enclosure also started at once after SIGKILL and SIGTERM, with one drive missing and one behind a link, and took back the missing drive and a blank one. No real disk was made to hang.

@@ -24,3 +24,16 @@ Without TLS, nothing after the handshake is authenticated. A server now asks for
 **Cost.** That review measured TLS: reads of shards cost the cluster 2.8 CPU-seconds a GB in place of 1.2, and samples 6.6 in place of 4.6. It was not measured again. Figures from several machines need the flag to be repeated.
 
 **Test.** `ARequestThatIsMadeWithoutTheKeyIsNotTaken` now shows the addresses of two machines, and failed without the fix. On one machine, only root can forge packets.
+
+**A rolling upgrade.** A tester ran 25d8cf4e with its three front-ends in network namespaces, and restarted each node in turn under a load of PUTs and GETs, while looking for the objects' bytes on the bridge.
+
+| Servers | Front-ends | Packets with plain text, in 2.5 s |
+|---|---|---|
+| 25d8cf4e | 25d8cf4e | 169 |
+| New | 25d8cf4e | 0 |
+| New | New | 0 |
+| New, with `--trusted-network` | New | 448 |
+| 25d8cf4e again | New | 368 |
+| 25d8cf4e | 25d8cf4e again | 424 |
+
+All 1,213 GETs gave the last acked PUT, no request took over 0.6 s with its retries, and `fsck` was clean. `shoal upgrade` was not run, and TLS was not timed.
