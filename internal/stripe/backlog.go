@@ -29,18 +29,18 @@ import (
 // journal/design/columns.md has what each rule gains.
 const (
 	// A strip is late minLateness after the median one, or half as long as that took if that is longer.
-	minLateness = 150 * time.Millisecond
+	minLateness = 200 * time.Millisecond
 	// lateMemory is how long a late strip counts against its enclosure.
 	lateMemory = 2 * time.Second
 
-	// The slack is maxSlack for an enclosure that is never skipped, and minSlack from slowSkipShare on.
+	// The slack is maxSlack for an enclosure that is not being skipped, and minSlack from slowSkipShare on.
 	// It is at most slackFactor times the median wait, and at least half of that wait.
 	minSlack      = 100 * time.Millisecond
 	maxSlack      = 600 * time.Millisecond
-	slowSkipShare = 0.3
-	slackFactor   = 4
+	slowSkipShare = 0.4
+	slackFactor   = 8
 	// An enclosure counts as being skipped from minSkipShare on.
-	minSkipShare = 0.1
+	minSkipShare = 0.2
 	// skipMemory is about how many stripes the share is taken over.
 	skipMemory = 8
 
@@ -197,7 +197,7 @@ func (b *backlog) isStuck(now time.Time) bool {
 
 // slack returns by how many seconds the enclosure's wait may exceed the median one.
 func (b *backlog) slack(median float64) float64 {
-	slowness := min(b.skipShare/slowSkipShare, 1)
+	slowness := min(max(b.skipShare-minSkipShare, 0)/(slowSkipShare-minSkipShare), 1)
 	slack := maxSlack.Seconds() - slowness*(maxSlack-minSlack).Seconds()
 	return max(min(slack, slackFactor*median), minSlack.Seconds(), median/2)
 }
