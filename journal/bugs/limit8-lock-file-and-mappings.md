@@ -20,4 +20,4 @@ It cannot look later, in a write-back: a `munmap` that waits for that one keeps 
 
 **Test.** `ALockFileCoversAMappingFromAParentThatHasEnded` failed without it.
 
-**Left.** A mount that may not trace: `ALockFileCoversAnUntracedMappingFromAParentThatHasEnded` is expected to fail.
+**Left,** by reading: a mount that may not read those files of `/proc`. To take only `CAP_SYS_PTRACE` from the mount did not show that on Linux 7.3, where the test still passed.

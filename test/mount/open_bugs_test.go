@@ -529,10 +529,3 @@ func TestAnUnseenReaderOfAGrowingFileFindsNoZerosOnOldLinux(t *testing.T) {
 	s.here = mounttest.Start(t, unseeing, "nfs://"+network.listener.Addr().String()+"/", "--as-on-old-linux").Dir
 	s.readGrowingFileBesideChmod(100)
 }
-
-func TestALockFileCoversAnUntracedMappingFromAParentThatHasEnded(t *testing.T) {
-	openbug.OnRequest(t, "LIMIT8", `the orphan's store is not there after its unlock`)
-	s, _ := newDistantScene(t)
-	s.here = s.mountUntracing()
-	s.storeIntoAnInheritedMappingUnderALockFile()
-}
