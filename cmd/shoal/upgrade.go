@@ -10,6 +10,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/frontend"
 	"shoal/internal/fs"
+	"shoal/internal/txn"
 )
 
 func newUpgradeCommand() *cobra.Command {
@@ -76,7 +77,12 @@ func raiseToFloor(cmd *cobra.Command, c *changeFlags, s *cluster.Session, skipsD
 		if !s.Map().Has("held-limits") {
 			remarks = append(remarks, warnOfHeldLimits(ctx, stack)...)
 		}
-		return fs.CheckFormat(ctx, s.Map(), stack.DB)
+		// The stack's own DB would pass over the very records that the check looks for, as malformed.
+		unchecked, err := txn.Open(ctx, s, toolHints)
+		if err != nil {
+			return err
+		}
+		return fs.CheckFormat(ctx, s.Map(), unchecked)
 	})
 	if err != nil {
 		return err

@@ -15,7 +15,8 @@ import (
 // before commit ad61e82 did, under the same versions as this one. Its files would read as
 // holes, and upkeep would free their data. All its chunks are numbered alike, so one tells.
 //
-// It comes before the features are enabled. Any number of empty files may come before that chunk, so ctx should have no deadline.
+// It comes before the features are enabled, and db must not have been given to Open, after which such chunks are malformed.
+// Any number of empty files may come before that chunk, so ctx should have no deadline.
 func CheckFormat(ctx context.Context, m *cluster.Map, db *txn.DB) error {
 	// A cluster that has a feature was formatted by a later build, or has passed this check in its upgrade.
 	if len(m.Features) > 0 {
