@@ -103,3 +103,24 @@ func TestAHiddenDirectoryDoesNotTakeThePlaceOfANewerOneInTheTrash(t *testing.T) 
 		})
 	}
 }
+
+func TestAHiddenNameThatAnEarlyMountLeftIsNoLink(t *testing.T) {
+	t.Parallel()
+	const hidden = "/" + fs.HiddenPrefix + "1"
+	playWithoutUpkeep(t, func(l *lab) {
+		l.Must(errors.Join(l.b.write("/f", "1"), l.b.link("/f", hidden)))
+		l.rewriteInodes(func(n *schema.Inode) {
+			if n.Kind == fs.Regular {
+				n.HiddenLinks = 1
+			}
+		})
+		expectLinks := func(want uint32) {
+			if got := l.attr("/f").ShownLinks(0); got != want {
+				l.Errorf("the file shows %d links, want %d", got, want)
+			}
+		}
+		expectLinks(1)
+		l.Must(l.b.rename(hidden, "/rescued"))
+		expectLinks(2)
+	})
+}
