@@ -25,3 +25,7 @@ and its result is stored in the snapshot's record, in 8 bytes for each directory
 **Price.** One more read when a snapshot is made. A snapshot from before the feature still goes by the live tree, so a key for one bucket can now be refused it after such a rename. A key for all buckets still reads it.
 
 **Tests.** `internal/s3`: `AProjectThatIsMovedIntoABucketDoesNotShowItsPast`, `ARenameWithinABucketHidesNoSnapshot`.
+
+**A rename during the cut.** A tester renamed a directory above the project while snapshots were made. Of 19 that were made, 4 lacked their ancestors, and the next rename hid them from their own bucket's key.
+Such a snapshot now makes another cut, up to three in all. Then none of 12 did. One beside a directory that is renamed all the time can still be refused.
+The test is `ASnapshotKnowsItsAncestorsThoughOneIsRenamedMeanwhile` in `test/projects`.

@@ -69,4 +69,4 @@ Each such change leaves a record of about 50 bytes for an hour. Unconditional PU
 
 **Tests.** `internal/s3`: `ARetryIsToldOfItsChangeInADirectoryThatHasBeenRenamed`, `ARetryIsToldOfItsCompletionThoughTheObjectHasBeenReplaced`. `internal/fs`: `ALateRetryIsNotToldThatItHasLost`, `ARetryKnowsWhetherItsFirstAttemptHasWon`.
 
-**Left.** A retry that comes over an hour after its attempt is judged afresh, and so is one whose attempt was made while metadata was over 95% full, if its receipt cannot be found. One whose condition holds again after its receipt has gone makes the change again.
+**Left.** A retry that comes over an hour after its attempt is judged afresh, and so is one whose attempt was made while metadata was over 95% full, or over two minutes ago while it is over 80% full, if its receipt cannot be found. One whose condition holds again after its receipt has gone makes the change again.

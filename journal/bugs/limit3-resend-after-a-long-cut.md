@@ -25,7 +25,7 @@ Three things were not in the proposal.
 
 - When all front-ends have died, the next one sweeps for 5 s before it evicts them. So nothing is forgotten from after 30 s before the oldest heartbeat of any front-end in the map.
 - The sweep moves the ctime for a half-done write when it drops the receipt. It now does so after two minutes all the same, and notes that, or every pass would move it again.
-- A map has at most 32 periods, and the closest two are merged. Front-ends that keep dying could thus make every id last a day. So from 85% of the metadata on, the sweep ignores the periods.
+- A map has at most 32 periods, and the closest two are merged. Front-ends that keep dying could thus make every id last a day. So from 80% of the metadata on, the sweep ignores the periods.
 
 | Option | Verdict |
 |---|---|

@@ -10,6 +10,6 @@ It would also add a read to the first change of every such connection. Once ever
 
 **Also left, for Linux.**
 
-- Its front-end has died, and metadata is over 85% full. The sweep then keeps no receipt for over two minutes. Beyond 90%, a front-end that lives stores no answers, and only remembers them.
+- Its front-end has died, and metadata is over 80% full. The sweep then keeps no receipt for over two minutes. Beyond 90%, a front-end that lives stores no answers, and only remembers them.
 - It is made to reconnect, and [a proxy hangs up in its place](wire5-hang-up-of-a-proxy-believed.md).
 - It is away for over a day.

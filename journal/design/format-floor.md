@@ -74,3 +74,21 @@ Twenty-four tests went, which checked a cluster with one of these features off, 
 - **The first test of a killed upgrade seldom reached the migration.** Enabling the features takes about 100 ms, and the delays had grown too coarse by then: 9 of 68 kills came later. The delays now start again there.
   A test in virtual time kills the migration at each of its writes.
 - The wire had nothing to delete. It has spoken only version 5 since 25d8cf4e, and that release's enclosures still wait to be asked for their throughput.
+
+## What a tester tried
+
+**Found: `shoal upgrade` no longer refused a cluster from before ad61e82.** The check had moved behind `fs.Open`, after which the old chunks count as malformed, and it passes over damage.
+So the features were enabled, which shut out the only build that can read those files, and the migration then advised `--skip-damaged`. The test that showed the refusal had been
+deleted with those of older builds, and the one that was left calls the check on a bare DB. The check has a DB of its own again.
+`test/faults/upgrade/unreleased_test.go` has both refusals back, and also shows that the old build serves again afterwards.
+
+| On real processes | Result |
+|---|---|
+| 25d8cf4e with projects, snapshots, clones, trash, hard links, uploads and open deleted files, under its own native mount and two writers of one conditional counter. Every node was rolled forward, back and forward, and `shoal upgrade --count-links` was killed at growing delays | All 577 files read right, also with an enclosure dead. The counter had all its 1,258 steps. Each build's `fsck` was clean |
+| b52cb85, with the metadata 85% full and 6,000 files that had both their names in the trash | Migrated in 10 s, out of the reserve. Deletes then made room, and sampled names were restored |
+| b52cb85, with an enclosure dead and its metadata rebuilt | Migrated, and clean |
+| The same, but not rebuilt before the enclosures were restarted | Refused before any feature is enabled, until the enclosure is back. A cluster of this build waits in that state too. The manual now says so |
+
+A wrong guess: the last row was first taken for a fault of the floor, and the command was made to go on without reading the tree. That only enabled the features before it failed, and was taken back.
+
+Not tried on real processes: `--skip-damaged`, a migration that needs more than the reserve, and a recovery. An attempt at the last rolled back so many drives that the root was lost.
