@@ -19,7 +19,7 @@ func TestSlowEnclosures(t *testing.T) {
 	if *oneSeed >= 0 {
 		t.Skip("TestSimulation replays any one seed")
 	}
-	simulateSeeds(t, firstSlowSeed+*firstSeed, max(4, *seeds/12))
+	simulateSeeds(t, firstSlowSeed+*firstSeed, max(8, *seeds/6)) // About half last until the enclosure is avoided.
 }
 
 // slowDown returns what mends the enclosure.

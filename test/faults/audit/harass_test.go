@@ -101,7 +101,7 @@ func (h harassed) faultsOfHardware() (faults []fault) {
 		{"a server of each enclosure frozen", h.frozen(rig.BriefPause, h.ServerOfEach(1)...)},
 		{"an enclosure killed", h.killed(rig.BriefPause, h.anyOf(h.Enclosures))},
 		{"an enclosure frozen", h.frozen(rig.BriefPause, h.anyOf(h.Enclosures))},
-		{"an enclosure stutters", h.stuttering(6*time.Second, h.anyOf(h.Enclosures))},
+		{"an enclosure stutters", h.stuttering(longEnoughToBeAvoided, h.anyOf(h.Enclosures))},
 		{"everything killed", h.killed(0, h.Nodes()...)},
 	} {
 		faults = append(faults, fault{f.name, func() {

@@ -89,16 +89,16 @@ func TestTheJudgeOfFlappingEnclosuresLosesNothing(t *testing.T) {
 	flapping := h.Enclosures[:3]
 	var faults []fault
 	for _, enclosure := range flapping {
-		for _, d := range []time.Duration{time.Second, 4 * time.Second, longEnoughToBeAvoided} {
+		for _, d := range []time.Duration{time.Second, 2 * time.Second, 4 * time.Second, longEnoughToBeAvoided} {
 			faults = append(faults, fault{fmt.Sprint(enclosure.Name, " stutters for ", d), h.stuttering(d, enclosure)})
 		}
 	}
 	faults = append(faults, fault{"two enclosures stutter", func() {
 		defer h.Stutter(flapping[0])()
-		h.stuttering(6*time.Second, flapping[1])()
+		h.stuttering(2*longEnoughToBeAvoided, flapping[1])()
 	}}, fault{"an enclosure stutters while all front-ends are killed", func() {
 		defer h.Stutter(flapping[2])()
-		h.Sleep(2 * time.Second)
+		h.Sleep(longEnoughToBeAvoided)
 		h.killed(0, h.Frontends...)()
 	}})
 	h.strikeAll(faults)
