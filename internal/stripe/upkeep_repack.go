@@ -39,8 +39,9 @@ func (a appraiser) holeShare(seg *segment) float64 {
 	return float64(seg.holes) / float64(bulk.zoneRows(a.m.Layout)*len(seg.strips))
 }
 
+// hasDueHoles is false while no segment could be made to repack into.
 func (a appraiser) hasDueHoles(seg *segment) bool {
-	return a.holeShare(seg) >= minHoleShare && !seg.changed.After(a.dueBefore)
+	return a.width >= minWidth && a.holeShare(seg) >= minHoleShare && !seg.changed.After(a.dueBefore)
 }
 
 // worth is the share of a segment's zones that its live bytes would take in
