@@ -326,10 +326,12 @@ func removeAll(ctx context.Context, f *stack.Frontend, dir fs.Ino) error {
 }
 
 // leftovers lists the keys of inodes, lanes, uploads and back-references, but for the root's.
-func leftovers(ctx context.Context, f *stack.Frontend) (keys [][]byte, err error) {
+func leftovers(ctx context.Context, f *stack.Frontend, mayStay func(key, value []byte) bool) (keys [][]byte, err error) {
 	for _, space := range []byte{keyspace.Inodes, keyspace.Lanes, keyspace.Uploads, keyspace.BackRefs} {
-		if err := f.DB.Scan(ctx, []byte{space}, []byte{space + 1}, func(key, _ []byte) bool {
-			keys = append(keys, key)
+		if err := f.DB.Scan(ctx, []byte{space}, []byte{space + 1}, func(key, value []byte) bool {
+			if !mayStay(key, value) {
+				keys = append(keys, key)
+			}
 			return true
 		}); err != nil {
 			return nil, err

@@ -38,20 +38,32 @@ func init() {
 type World struct {
 	*testing.T
 	*clustertest.Cluster
+	// watchdog ends a test that is stuck, at the deadline.
+	watchdog *time.Timer
+	deadline time.Time
 }
 
 // Run calls test with a new cluster, and then kills all that runs on it.
 func Run(t *testing.T, o clustertest.Options, test func(*World)) {
 	synctest.Test(t, func(t *testing.T) {
-		w := &World{t, clustertest.New(t, o)}
+		w := &World{T: t, Cluster: clustertest.New(t, o)}
 		defer time.Sleep(time.Minute) // a bubble must outlive its sleepers
 		defer w.Close()
-		defer time.AfterFunc(timeLimit, func() {
+		w.deadline = time.Now().Add(timeLimit)
+		w.watchdog = time.AfterFunc(timeLimit, func() {
 			debug.SetTraceback("all")
 			panic(t.Name() + " is stuck")
-		}).Stop()
+		})
+		defer w.watchdog.Stop()
 		test(w)
 	})
+}
+
+// Idle lets time pass that does not count towards the test's limit. It is cheap only while no front-end runs.
+func (w *World) Idle(d time.Duration) {
+	w.deadline = w.deadline.Add(d)
+	w.watchdog.Reset(time.Until(w.deadline))
+	time.Sleep(d)
 }
 
 // Must ends the test if err is not nil.
