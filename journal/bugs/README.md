@@ -416,6 +416,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [SIZE9](size9-metadata-full-too-early.md) | Metadata was declared full when 60 to 70% of it was in use |
 | [SKIFF1](skiff1-two-pauses-of-a-machine.md) | After two pauses of a front-end's virtual machine, a held PUT overwrote a newer one |
 | [SKIFF5](skiff5-sleeper-counts-an-old-map-up.md) | A front-end that had slept since the old copies were taken still counted the old map up |
+| [SLEEPER1](sleeper1-lost-history-comes-back.md) | A front-end that had slept through a restore wrote the lost history's map over the new one |
 | [SLOW1](slow1-deletes-of-absent-keys-queue.md) | A repeated DeleteObjects went one key at a time |
 | [SLOW2](slow2-deferred-key-of-a-batch.md) | `shoal bench` gave up on a key that was only deferred |
 | [SLOW3](slow3-fault-tests-on-a-starved-machine.md) | Two things that the fault tests asserted, and Shoal does not promise |

@@ -44,12 +44,37 @@ Syncs have rounds of their own, so syncs of 200 ms are caught again.
 It cannot flap quickly. The hold-down begins at 10 s, and doubles with each relapse within an hour.
 
 **The price.** An enclosure that really stutters was avoided in about a second. In the fault test it now took 9.6 s, and pages with a copy there wait meanwhile.
-What that costs a checkpoint has not been measured again.
+[A tester](#what-a-tester-found) has measured what that costs a checkpoint.
 
 **A mistake.** A round that went to a hung drive kept its turn, so every later trial was late, and a healthy enclosure was avoided. Rounds now choose their drive by the latest map.
 
 ## Crowds that join
 
-Each join was an epoch. Joiners that meet now leave applications on a witness, and after a second one of them admits all: see `session_applications.go`.
-In virtual time, 160 that start within a second take 8 epochs. It has not been measured on real processes.
+Each join was an epoch. Joiners that meet now leave applications on a witness, and after up to a second one of them admits all: see `session_applications.go`.
+In virtual time, 160 that start within a second took 8 epochs. On real processes, 24 joined 8 others in 3 epochs and 2.3 s.
+The wait was at first a second at every size, so eight front-ends took 1.08 s to restart. It is now 40 ms for each session, up to that.
 My first version looked for a crowd only before its proposal, and took 75 to 158, since most passed that check before anybody had applied. A joiner that loses now goes back to wait.
+
+## What a tester found
+
+**A slow enclosure costs a checkpoint more than it did, even with [columns](columns.md).** Stripes skip it, but pages wait until it is avoided.
+This is `slowdown -flags '--rounds 2'`, with 4 front-ends and 8 enclosures on four cores of a very busy machine. Each cell is one run, with its round without a fault in brackets.
+
+| Stall, s | 25d8cf4e | With columns and this judge |
+|---|---|---|
+| Stopped for 450 ms in every 500 | 2.42 (2.31) | **4.19** (1.26) |
+| A link of 100 Mbit/s | 2.45 (1.28) | **3.40** (1.58) |
+| ...and the restore after that | 1.0 | **5.1** |
+| Stopped for 1.5 s in every 2 | 2.73 (1.45) | **5.79** (1.75) |
+| Killed | 3.04 (1.24) | 1.98 (1.20) |
+
+In virtual time, five checkpoints of 0.08 s ran a second apart. Behind a link of 1 MiB/s they took 3.7, 1.8, 1.2, 0.04 and 0.04 s, where 25d8cf4e took 2.0 and then 0.04.
+Beside a stutter they took up to 0.5 s, against 1.0. `TestWhatASlowEnclosureAddsToACheckpoint` bounds both.
+The loss stays. It is the price of waiting for many seconds, and only pages that could do without their slowest copy would remove it.
+
+**The register.** `catchUp` kept promises, undid no later acceptance, and passed the register's model, with rivals, changes of witnesses and old disks.
+Its guard against a fork was weaker than it claimed: see [SLEEPER1](../bugs/sleeper1-lost-history-comes-back.md).
+
+**Joiners.** Of 24 that joined together, eight were killed and eight were paused for 2 s, and in a second round for 9 s. All served in the end, and no session was left over.
+
+**Tests that had ceased to reach the judge.** The audit's stutters of 2 and 6 s now last 16 s or more. Of 12 slow seeds of the simulation, 6 lasted until the enclosure was avoided, where 11 had. So twice as many run.
