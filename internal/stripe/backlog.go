@@ -67,6 +67,8 @@ const (
 type backlogs struct {
 	mu    sync.Mutex
 	links [cluster.MaxEnclosures]backlog
+	// lastBegun is when the latest stripe was sent.
+	lastBegun time.Time
 }
 
 type backlog struct {
@@ -105,12 +107,25 @@ func (bs *backlogs) of(m *cluster.Map, st strip) *backlog {
 	return &bs.links[m.Drives[st.drive].Enclosure]
 }
 
+// forget is for the end of a lull. An enclosure that was slow in the last checkpoint need not be in this one.
+func (bs *backlogs) forget() {
+	for i := range bs.links {
+		if link := &bs.links[i]; len(link.strips) == 0 {
+			*link = backlog{failed: link.failed}
+		}
+	}
+}
+
 // begin adds the strips of a stripe. The caller must see that finish is called.
 func (bs *backlogs) begin(m *cluster.Map, b *batch) {
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
 	f, bytes := &b.flight, b.band.rows.count()*fabric.BulkBlock
 	*f = flight{sent: time.Now(), strips: make([]sentStrip, b.band.used().count())}
+	if f.sent.Sub(bs.lastBegun) >= retryFactor*lateMemory {
+		bs.forget()
+	}
+	bs.lastBegun = f.sent
 	for i, st := range b.seg.strips {
 		link := bs.of(m, st)
 		link.skipShare -= link.skipShare / skipMemory
