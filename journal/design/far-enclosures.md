@@ -77,8 +77,10 @@ Leaves did move in eleven of twelve seeds of the simulation's `TestFarEnclosures
 Nothing else was found by these:
 
 - A reader's move, paused or killed at each of its steps: `TestOthersFinishAReadersMoveWhereverItStops`.
-- A build that moves every node that it touches, up to 20 a second. It ran 120 seeds of the simulation. On real processes it ran beside four front-ends of 25d8cf4e, while front-ends of both builds were
+- A build that moves every node that it touches, up to 20 a second. Of 120 seeds of the simulation it passed 117, and the others left records behind, as seeds then did without moves.
+  On real processes it passed `MetadataFull` and `SnapshotsAreOfOneInstantAndOutliveFaults`. It also ran beside four front-ends of 25d8cf4e, while front-ends of both builds were
   frozen and killed in crowds: 41,587 operations were checked, across at least 3,396 moves.
+- `CrowdsWhileLeavesMove`, with the real rules and one enclosure after another 100 ms away: 32,982 operations, and at least 169 moves.
 - Reading `FenceUnread`, the listings and births. A serial only grows within its session, so a leap of the clock repeats none. After a leap back, new leaves pass for old, and only the ration damps their moves.
 
 ## What is left
