@@ -39,3 +39,22 @@ Three things were not in the proposal.
 **Tests.** `internal/fs`: `AChangeWhoseFrontendHasDiedTakesEffectOnce`, `AChangeTakesEffectOnceAfterAllFrontendsHaveDied`, `ADeathKeepsOnlyTheIDsOfItsOwnTime`. `test/stale`: `LinuxsCallTakesEffectOnceHoweverLongItsFrontendIsDead`.
 
 **Left.** See [RESEND1](resend1-other-clients-after-a-long-cut.md). The price of the first fix [has been cut](../design/kept-answers.md).
+
+## What a tester tried
+
+Linux's client lost the replies to a REMOVE, a WRITE and a RENAME, and sent them again after 163 s. Each took effect once: after `kill -9` of its front-end, and of all front-ends;
+across a roll from 25d8cf4e with `shoal upgrade`; and from this build's front-end to one of 25d8cf4e. A death before `shoal upgrade` is not covered, and was not tried.
+
+| Found | Fix | Test |
+|---|---|---|
+| A crash loop had writers refused. The sweep ignored the periods only from 85%, where writers are refused, and so held the fill there. An hour's notes of conditional changes never gave way | Both give way from 80% | `WhatIsKeptForLateCopiesGivesWayBeforeWritersAreRefused` |
+| `shoal recover` ended all sessions and recorded no period, although hard mounts wait out just such outages | It records one | `ARecoveryKeepsTheIDsOfTheLastChanges` |
+| After a recovery from before `shoal upgrade`, the answers in the older form were not looked for | The recovery dates the feature | `ARecoveryFromBeforeAnUpgradeDatesLateResends` |
+| A stored warning of an existing file has the form of an id, so it could last a day, and let an older Linux skip `O_TRUNC` | Its reader checks its age | `ADeathDoesNotProlongAWarning` |
+
+The first was measured on eight drives of 256 MiB that were 72% full. Four clients made and removed about 50 directories a second, and a front-end was killed every 25 s.
+Before the fix the fill reached 85% after five minutes, and 787 calls got ENOSPC in the next 90 s. With it none did, and the fill was 83.8% and still creeping up.
+From 78% full the same load is refused with the fix too, since two minutes of its tombstones take the rest. The price is that RESEND1 begins at 80%, and not at 85%.
+
+**Left.** A directory that was emptied near a death keeps its tombstones for a day: with 15,000 of long names, a listing took about 0.2 s on a busy machine.
+By reading, a death also keeps, for up to a day, every later entry or chunk whose ids have spilled, since only the last spill is dated. And a client that repeats its xids has an id from such a period honoured for a day.
