@@ -28,10 +28,10 @@ func TestAWitnessThatIsCaughtUpKeepsItsPromise(t *testing.T) {
 		const late = 0
 		first, _ := b.register(late)
 		m := b.must(first, sign("first"))
-		b.halfAccept(sign("dead")) // Every witness has promised, and none has accepted.
-		before := b.header(late)
-		if before.past(m.Epoch) || before.promised.round <= b.header(1).round {
-			b.Fatalf("the witness is not both late and bound: %+v", before)
+		rival, _ := b.register()
+		before, err := rival.apply(rival.links.port(m, late), late, nil, promise(ballot{round: 100, nonce: 1}, m.Epoch+1))
+		if err != nil || before.past(m.Epoch) {
+			b.Fatalf("the witness is not both late and bound: %+v, %v", before, err)
 		}
 		auditor, _ := b.register()
 		catchUpAll(b.Context(), auditor, m)
