@@ -78,3 +78,6 @@ Its guard against a fork was weaker than it claimed: see [SLEEPER1](../bugs/slee
 **Joiners.** Of 24 that joined together, eight were killed and eight were paused for 2 s, and in a second round for 9 s. All served in the end, and no session was left over.
 
 **Tests that had ceased to reach the judge.** The audit's stutters of 2 and 6 s now last 16 s or more. Of 12 slow seeds of the simulation, 6 lasted until the enclosure was avoided, where 11 had. So twice as many run.
+
+The audit's three tests of the judge pass. In those, the slowest step beside one stuttering enclosure took up to 20 s, and 28 s beside two, on overloaded cores.
+A first run of two of them failed, one with ENOSPC, after the tester's shell had killed an enclosure of each with SIGHUP.
