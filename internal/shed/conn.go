@@ -1,0 +1,99 @@
+package shed
+
+import (
+	"net/netip"
+	"sync/atomic"
+	"time"
+)
+
+// A Conn stands for one connection of a client. A nil Conn counts nothing, and never leaves.
+type Conn struct {
+	shedder     *Shedder
+	host, local netip.Addr
+	opened      time.Time
+	isLeaving   atomic.Bool
+
+	// These are under the shedder's lock.
+	transfers int
+	wasBusy   bool
+	isTied    bool
+	exit      Exit
+}
+
+// An Exit is a protocol's way to make a connection's client go elsewhere.
+// Its methods are called only while the connection is busy. They must not block, nor call this package.
+type Exit interface {
+	// Cost is about how many bytes would be sent again, or would have to move before the client could go.
+	Cost() int64
+	// Leave is called at most once.
+	Leave()
+}
+
+// Open is for each new connection, from a host to a local address. There is nothing to close. It returns nil if s is nil.
+func (s *Shedder) Open(host, local netip.Addr) *Conn {
+	if s == nil {
+		return nil
+	}
+	return &Conn{shedder: s, host: host, local: local, opened: time.Now()}
+}
+
+// Tie says that the client will only ever call this address. It is then asked to leave only when the address
+// is about to move, and should wait for that. Tie must come before Begin.
+func (c *Conn) Tie() {
+	if c != nil {
+		c.isTied = true
+	}
+}
+
+// Begin says that a large transfer is under way, or waits its turn, until End is called.
+// exit replaces any earlier one. It is nil if the client cannot be sent elsewhere.
+func (c *Conn) Begin(exit Exit) {
+	if c == nil {
+		return
+	}
+	s := c.shedder
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.busy == nil {
+		s.busy = map[*Conn]struct{}{}
+	}
+	if !c.wasBusy {
+		s.hosts.noteArrival(c.host, c.opened)
+	}
+	s.busy[c] = struct{}{}
+	c.wasBusy = true
+	c.exit = exit
+	c.transfers++
+}
+
+// End ends a transfer.
+func (c *Conn) End() {
+	if c == nil {
+		return
+	}
+	s := c.shedder
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c.transfers--
+	if c.transfers == 0 {
+		delete(s.busy, c)
+		c.exit = nil
+	}
+}
+
+// Count is told of the bytes that move, in either direction.
+func (c *Conn) Count(bytes int) {
+	if c != nil {
+		c.shedder.moved.Add(int64(bytes))
+	}
+}
+
+// leave needs the shedder's lock.
+func (c *Conn) leave() {
+	c.isLeaving.Store(true)
+	c.exit.Leave()
+	shedTotal.Inc()
+}
+
+// IsLeaving reports whether the connection has been asked to leave.
+func (c *Conn) IsLeaving() bool { return c != nil && c.isLeaving.Load() }

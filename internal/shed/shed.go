@@ -1,0 +1,184 @@
+// Package shed moves clients off a front-end that is far behind its fellows.
+//
+// A checkpoint ends with its last writer. A front-end with a slow link, too little processor time or
+// too many clients would set that moment while the others stand idle. But any front-end can serve any client.
+//
+// So each one publishes its Load in its heartbeats, and sets it against the others'. The load counts
+// connections, and not requests or bytes. Those may wait where the front-end cannot see them: in the network, or in the client.
+// One that is behind asks connections to leave, and their protocols say how. See journal/design/shedding.md.
+//
+// Nothing but speed depends on this package. Three rules bound the harm of a wrong verdict:
+//
+//   - A front-end must be behind for some time, and both now and when its fellows' reports were made.
+//   - It sheds no more than a few times its busy connections in a minute.
+//   - It leaves alone a host whose connections come straight back.
+package shed
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	lookInterval = 100 * time.Millisecond
+	// rateMemory is the time over which a rate is averaged.
+	rateMemory = 500 * time.Millisecond
+	// oldestReport is the age at which a report no longer speaks for its front-end.
+	oldestReport = 2 * time.Second
+	// A front-end sheds once it has been behind for behindFor.
+	behindFor = 300 * time.Millisecond
+	// It then waits for settleTime, so that the loads show what that has done.
+	settleTime = 500 * time.Millisecond
+
+	// It may shed turnover times the most connections that have lately been busy.
+	// Both counts fade over turnoverMemory.
+	turnover       = 3
+	turnoverMemory = time.Minute
+)
+
+// A Shedder knows which of a front-end's connections are busy. Its zero value is ready for use.
+type Shedder struct {
+	// Addresses, if not nil, must be set before Run is called.
+	Addresses Addresses
+
+	moved atomic.Int64 // bytes, since the last look
+
+	mu    sync.Mutex
+	busy  map[*Conn]struct{}
+	hosts hosts
+
+	// These are Run's own.
+	past              []datedLoad // the oldest first
+	dueAt             time.Time   // when it will shed, if it is behind until then
+	mostBusy, wasShed float64
+	parting           map[netip.Addr]time.Time // since when each address is to go
+}
+
+type datedLoad struct {
+	Load
+	at time.Time
+}
+
+// Fellows are the other front-ends.
+type Fellows interface {
+	// Tell publishes this front-end's load.
+	Tell(Load)
+	// Reports has the latest of each that serves.
+	Reports() []Report
+}
+
+// Run sheds connections whenever the front-end is behind, until ctx ends. Only one Run may be under way.
+func (s *Shedder) Run(ctx context.Context, fellows Fellows) {
+	s.moved.Store(0)
+	s.parting = map[netip.Addr]time.Time{}
+	s.past = []datedLoad{{at: time.Now()}}
+	for ticks := time.Tick(lookInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+			s.look(fellows)
+		}
+	}
+}
+
+func (s *Shedder) look(fellows Fellows) {
+	own := s.measure()
+	fellows.Tell(own.Load)
+	if len(s.parting) > 0 {
+		s.part()
+	}
+	var v verdict
+	if own.isFull() {
+		v = s.judgeNowAndThen(own, fellows.Reports())
+	}
+	surplusGauge.Set(v.surplus)
+	if v.surplus == 0 {
+		if earliest := own.at.Add(behindFor); earliest.After(s.dueAt) {
+			s.dueAt = earliest
+		}
+		return
+	}
+	if own.at.Before(s.dueAt) {
+		return
+	}
+	s.dueAt = own.at.Add(settleTime)
+	limit := int(turnover*s.mostBusy - s.wasShed)
+	count := s.shed(int(v.surplus), limit)
+	if count == 0 && v.isSlow && s.Addresses != nil {
+		count = s.chooseAddresses(own.Load, v.usual, limit)
+	}
+	s.wasShed += float64(count)
+}
+
+// measure adds the present load to the past ones.
+func (s *Shedder) measure() datedLoad {
+	s.mu.Lock()
+	busy := float64(len(s.busy))
+	s.mu.Unlock()
+
+	last, now := s.past[len(s.past)-1], time.Now()
+	elapsed := max(now.Sub(last.at), time.Millisecond)
+	fade := func(memory time.Duration) float64 { return math.Exp(-float64(elapsed) / float64(memory)) }
+	rate := float64(s.moved.Swap(0)) / elapsed.Seconds()
+	own := datedLoad{Load{Busy: busy, Rate: rate + (last.Rate-rate)*fade(rateMemory)}, now}
+
+	s.past = slices.DeleteFunc(append(s.past, own), func(l datedLoad) bool { return now.Sub(l.at) > oldestReport })
+	s.mostBusy = max(s.mostBusy*fade(turnoverMemory), busy)
+	s.wasShed *= fade(turnoverMemory)
+	return own
+}
+
+// judgeNowAndThen also judges the load that this front-end had when most reports were made.
+// Otherwise each one would find its fellows idle at the start of a checkpoint.
+func (s *Shedder) judgeNowAndThen(own datedLoad, reports []Report) verdict {
+	reports = slices.DeleteFunc(reports, func(r Report) bool { return r.Age > oldestReport })
+	if len(reports) == 0 {
+		return verdict{}
+	}
+	slices.SortFunc(reports, func(a, b Report) int { return cmp.Compare(a.Age, b.Age) })
+	reportedAt := own.at.Add(-reports[len(reports)/2].Age)
+	then := s.past[0]
+	for _, l := range s.past {
+		if !l.at.After(reportedAt) {
+			then = l
+		}
+	}
+	if judge(then.Load, reports).surplus == 0 {
+		return verdict{}
+	}
+	return judge(own.Load, reports)
+}
+
+// shed asks connections to leave, the cheapest first, until surplus of them are leaving. It asks no more than limit, and returns how many.
+func (s *Shedder) shed(surplus, limit int) (asked int) {
+	type candidate struct {
+		*Conn
+		cost int64
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hosts.forgetOld()
+	var candidates []candidate
+	for c := range s.busy {
+		switch {
+		case c.isLeaving.Load():
+			surplus--
+		case c.exit != nil && !c.isTied && !s.hosts.isResting(c.host):
+			candidates = append(candidates, candidate{c, c.exit.Cost()})
+		}
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.cost, b.cost) })
+	asked = max(min(surplus, limit, len(candidates)), 0)
+	for _, c := range candidates[:asked] {
+		s.hosts.noteLeaving(c.host)
+		c.leave()
+	}
+	return asked
+}
