@@ -6,21 +6,25 @@ import (
 )
 
 // MaxNote bounds the note that a heartbeat carries.
-const MaxNote = 200
+const MaxNote = noteRoom - loadSize
 
 // MaxSpaceNote bounds the note about space that a heartbeat carries beside it.
 const MaxSpaceNote = 116
 
 const (
 	noteOffset      = 124
-	spaceNoteOffset = noteOffset + MaxNote
+	noteRoom        = 200 // of which the load takes the end, if there is one
+	loadOffset      = noteOffset + MaxNote
+	spaceNoteOffset = noteOffset + noteRoom
 	beatSize        = spaceNoteOffset + MaxSpaceNote
 )
 
 // A beat is a session's sign of life, in its slot on each witness. Little-endian:
 //
-//	0     4         5         6         8         12      16     24            56           120       121        122       123       124    324     440
-//	| crc | version | serving | lengths | session | count | time | unreachable | dead paths | edition | suspects | suspect | starved | note | space |
+//	0     4         5         6         8         12      16     24            56           120       121        122       123     124    320    324     440
+//	| crc | version | serving | lengths | session | count | time | unreachable | dead paths | edition | suspects | suspect | flags | note | load | space |
+//
+// The flags are 1 for starved, 2 for strained, and 4 if there is a load.
 type beat struct {
 	tick
 	time    time.Time
@@ -29,6 +33,7 @@ type beat struct {
 	slowness
 	isStrained      bool // apart from slowness, since it changes too often to be news
 	note, spaceNote []byte
+	load            *Load // or nil
 }
 
 // A tick is the part of a beat that every session reads in every round. It is
@@ -101,16 +106,23 @@ func (b beat) encode() []byte {
 	data[120] = b.edition
 	data[121] = byte(bit(b.suspected.isHeld))
 	data[122] = byte(b.suspected.enclosure)
-	data[123] = byte(bit(b.isStarved) | bit(b.isStrained)<<1)
+	data[123] = byte(bit(b.isStarved) | bit(b.isStrained)<<1 | bit(b.load != nil)<<2)
 	copy(data[noteOffset:], b.note)
+	if b.load != nil {
+		b.load.put(data[loadOffset:])
+	}
 	copy(data[spaceNoteOffset:], b.spaceNote)
 	le.PutUint32(data, checksum(data[4:]))
 	return data
 }
 
 func decodeBeat(data []byte) (beat, bool) {
-	if le.Uint32(data) != checksum(data[4:beatSize]) || data[4] != formatVersion || data[6] > MaxNote || data[7] > MaxSpaceNote {
+	if le.Uint32(data) != checksum(data[4:beatSize]) || data[4] != formatVersion || data[6] > noteRoom || data[7] > MaxSpaceNote {
 		return beat{}, false
+	}
+	var load *Load
+	if data[123]&4 != 0 {
+		load = new(loadIn(data[loadOffset:]))
 	}
 	return beat{
 		tick:       tick{SessionID(le.Uint32(data[8:])), le.Uint32(data[12:]), data[120]},
@@ -119,6 +131,7 @@ func decodeBeat(data []byte) (beat, bool) {
 		reach:      reach{enclosureSet(data[24:]), [2]enclosureSet{enclosureSet(data[56:]), enclosureSet(data[88:])}},
 		slowness:   slowness{suspicion{EnclosureID(data[122]), data[121] == 1}, data[123]&1 != 0},
 		isStrained: data[123]&2 != 0,
+		load:       load,
 		note:       bytes.Clone(data[noteOffset:][:data[6]]),
 		spaceNote:  bytes.Clone(data[spaceNoteOffset:][:data[7]]),
 	}, true
