@@ -72,11 +72,11 @@ SIGTERM answers the requests in flight first.`,
 	// 249 of 400. It is off because port 111 needs privilege, and rpcbind may have it. Turn it on wherever NFS
 	// clients lock, as the systemd unit does. See journal/design/locks.md.
 	f.StringVar(&o.Portmap, "portmap", "", "`address` for a portmapper, such as :111, which NFS clients need for locks")
-	// --behind-balancer lets an NLM lock be released through any front-end; no speed was measured. It is off
-	// because one machine's mounts of two addresses may then hold the same lock, and Linux before 6.10 may
-	// skip an O_TRUNC. Turn it on only if NFS clients lock through a balancer. See
+	// --behind-balancer lets an NLM lock be released through any front-end, and a slow front-end shed its clients
+	// by closing their connections: see journal/design/shedding.md. It is off because one machine's mounts of two addresses
+	// may then hold the same lock, and Linux before 6.10 may skip an O_TRUNC. Turn it on only behind a balancer. See
 	// journal/bugs/mount3-nlm-owners-by-address.md and journal/bugs/user6-create-skips-truncation.md.
-	f.BoolVar(&o.BehindBalancer, "behind-balancer", false, "NFS clients come through a balancer; give it to all front-ends or to none")
+	f.BoolVar(&o.BehindBalancer, "behind-balancer", false, "clients come through a balancer; give it to all front-ends or to none")
 	// --trust-balancer lets exports tell a balancer's clients apart; there is no gain to measure. It is off because only
 	// an operator knows the balancers. Turn it on behind any that sends a PROXY header. See
 	// journal/bugs/limit2-exports-behind-a-balancer.md.

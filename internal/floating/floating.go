@@ -80,6 +80,7 @@ type member struct {
 	pinging      pinging
 	namedContact contact               // in its record
 	namedEchoes  echoes                // likewise
+	namedDecline bool                  // likewise
 	cutOff       atomic.Pointer[error] // the last result of whyCutOff
 
 	tenures    map[netip.Addr]*tenure
@@ -185,7 +186,7 @@ func (m *member) round(ctx context.Context) error {
 	failures = append(failures, m.dropMembers(ctx, p))
 	m.judge(p)
 	m.listen(p)
-	for i, heir := range spread(p.claims, m.able) {
+	for i, heir := range m.plan(p) {
 		c := p.claims[i]
 		if err := m.tend(ctx, c, heir, flows[c.addr]); err != errMoved && err != errDoubt {
 			failures = append(failures, err)
@@ -197,15 +198,16 @@ func (m *member) round(ctx context.Context) error {
 // beginTerm enrols this session afresh, if it is sound, and its term is over or its record is out of date.
 func (m *member) beginTerm(ctx context.Context) error {
 	now := time.Now()
-	contact, echoes := m.hearing.contact, m.pinging.echoes
-	isCurrent := m.host.isSoundSince(m.termBegan) && contact == m.namedContact && echoes == m.namedEchoes
+	contact, echoes, declines := m.hearing.contact, m.pinging.echoes, m.host.declines()
+	isCurrent := m.host.isSoundSince(m.termBegan) && contact == m.namedContact && echoes == m.namedEchoes && declines == m.namedDecline
 	if isCurrent || !m.host.isSoundSince(now) {
 		return nil
 	}
 	m.term++
-	err := put(ctx, m.db, memberKey(m.session.ID()), memberValue(m.term, contact, echoes))
+	err := put(ctx, m.db, memberKey(m.session.ID()), memberValue(m.term, contact, echoes, declines))
 	if err == nil {
 		m.termBegan, m.namedContact, m.namedEchoes = now, contact, echoes
+		m.namedDecline = declines
 	}
 	return err
 }

@@ -62,6 +62,8 @@ type Host struct {
 	kept    int          // of conns, when the closed ones were last forgotten
 	vouched time.Time    // when the front-end was last known to be sound
 	doubted time.Time    // and when last not
+
+	handOvers handOvers
 }
 
 func newHost(n network, logger *slog.Logger) *Host {

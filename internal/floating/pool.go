@@ -18,7 +18,7 @@ import (
 // The records, all big-endian. Members and claims lie together, since every
 // front-end reads them several times a second. Flows are read only by an heir.
 //
-//	member  'b' 1 session:4           version:1 term:8 worth:1 contact:4 peer:4 passes check:1 (earlier builds stop sooner)
+//	member  'b' 1 session:4           version:1 term:8 worth:1 contact:4 peer:4 passes check:1 declines:1 (earlier builds stop sooner)
 //	claim   'b' 2 address:4           version:1 holder:4 (0 for none)
 //	flows   'b' 3 address:4 part:1    version:1 { client:4 client port:2 port:2 }...
 const (
@@ -46,9 +46,9 @@ func memberKey(id cluster.SessionID) []byte { return be.AppendUint32(key(memberK
 func claimKey(addr netip.Addr) []byte       { return key(claimKind, addr.AsSlice()...) }
 
 // These are offsets in a member's record.
-const contactAt, echoesAt, memberSize = 9, 14, 19
+const contactAt, echoesAt, declinesAt, memberSize = 9, 14, 19, 20
 
-func memberValue(term uint64, c contact, e echoes) []byte {
+func memberValue(term uint64, c contact, e echoes, declines bool) []byte {
 	value := make([]byte, memberSize)
 	value[0] = formatVersion
 	be.PutUint64(value[1:], term)
@@ -58,8 +58,16 @@ func memberValue(term uint64, c contact, e echoes) []byte {
 	if e.passesCheck {
 		value[echoesAt+4] = 1
 	}
+	if declines {
+		value[declinesAt] = 1
+	}
 	return value
 }
+
+func isOfEarlierBuild(value []byte) bool { return len(value) <= declinesAt }
+
+// declinesIn reports whether a member's record asks for no more addresses.
+func declinesIn(value []byte) bool { return !isOfEarlierBuild(value) && value[declinesAt] == 1 }
 
 // contactIn returns one of no worth if a member's record names no contact.
 func contactIn(value []byte) contact {
@@ -71,7 +79,7 @@ func contactIn(value []byte) contact {
 
 // echoesIn returns a peer that is not in the pool if a member's record names none.
 func echoesIn(value []byte) echoes {
-	if len(value) < memberSize {
+	if len(value) < declinesAt {
 		return echoes{}
 	}
 	return echoes{netip.AddrFrom4([4]byte(value[echoesAt:])), value[echoesAt+4] == 1}

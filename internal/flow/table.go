@@ -15,6 +15,7 @@ import (
 
 	"shoal/internal/arrival"
 	"shoal/internal/fabric/congestion"
+	"shoal/internal/shed"
 )
 
 const (
@@ -38,6 +39,8 @@ const (
 type Table struct {
 	// Watchdog, if not nil, helps to date requests. It must be set before Listen is called.
 	Watchdog *arrival.Watchdog
+	// Shedder, if not nil, is told of the connections. It must be set then too.
+	Shedder *shed.Shedder
 
 	limit, trustedLimit int
 	// longHeaderTurn is full while a connection has the turn: see Conn.awaitTurn.
@@ -109,6 +112,9 @@ func (l *listener) Accept() (net.Conn, error) {
 // A Conn is a connection in a table, which may close it at any time.
 type Conn struct {
 	*arrival.Conn
+	// Shed is told of the bytes that are read. The protocol must tell it the rest. It may be nil.
+	Shed *shed.Conn
+
 	table *Table
 	meter headerMeter
 	// sinceShrunk counts the bytes read since shareWindow last acted. It is the reader's own.
@@ -130,6 +136,7 @@ var epoch = time.Now()
 
 func (t *Table) add(socket *arrival.Conn) *Conn {
 	c := &Conn{Conn: socket, table: t}
+	c.Shed = t.Shedder.Open(c.host().Unmap(), c.LocalAddr().(*net.TCPAddr).AddrPort().Addr().Unmap())
 	congestion.TuneForClient(c)
 	c.limitKernelBuffers(strangerLimits)
 	t.change(c, func() { t.open++ })

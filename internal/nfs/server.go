@@ -52,7 +52,7 @@ type Options struct {
 	Changes   *changelog.Log  // may be nil
 	Scheduler *fair.Scheduler // may be nil
 	// BehindBalancer says that the calls of one mount may arrive at any address, so that
-	// addresses cannot tell mounts apart. See lock.Manager.OwnerOf.
+	// addresses cannot tell mounts apart. See lock.Manager.OwnerOf. Only then does closing a connection move its client.
 	BehindBalancer bool
 	// Balancers are the networks whose PROXY headers are believed, so that exports judge the clients that they name.
 	Balancers []netip.Prefix
@@ -128,8 +128,13 @@ func NewServer(o Options) *Server {
 	)
 	s.rpc.UseClock(o.DB.Now)
 	s.rpc.TrustBalancers(o.Balancers)
+	s.rpc.ShedIf(mayBeShed, o.BehindBalancer)
 	return s
 }
+
+// mayBeShed is false for a native mount, which chooses its front-ends itself and takes a close for a failure.
+// It is false too for a client whose writes may be unstable, since it would have to send those again.
+func mayBeShed(c *rpc.Credential) bool { return c.Mount == 0 && c.Stamp != stampResends }
 
 // ServeConn serves a connection until it fails or ctx ends, and closes it. Unless
 // it came from a flow.Table, its requests are not known to have been held up.

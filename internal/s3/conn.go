@@ -12,6 +12,7 @@ import (
 	"shoal/internal/delay"
 	"shoal/internal/flow"
 	"shoal/internal/fs"
+	"shoal/internal/shed"
 )
 
 // maxSilence bounds how long a client may leave a body, either way, at a standstill.
@@ -36,9 +37,11 @@ type wire struct {
 	// timer runs while the client waits for the front-end, and no bytes move.
 	timer delay.Timer
 	// counted shows the exchange in reports of who is busy.
-	counted activity.Request
-	project fs.ProjectNote
-	turns   turns
+	counted  activity.Request
+	project  fs.ProjectNote
+	turns    turns
+	shed     *shed.Conn // or nil
+	transfer transfer
 
 	arrived        time.Time // when the last byte read so far can have arrived
 	dated          time.Time // when it had certainly arrived
@@ -50,6 +53,9 @@ type wire struct {
 
 func (w *wire) open(out http.ResponseWriter, r *http.Request) {
 	w.conn = flow.ConnOf(r)
+	if c, ok := w.conn.(*flow.Conn); ok {
+		w.shed = c.Shed
+	}
 	w.in, w.out, w.control = r.Body, out, *http.NewResponseController(out)
 	w.date()
 	w.lastRead = w.arrived
@@ -90,6 +96,9 @@ func (w *wire) Read(p []byte) (int, error) {
 		return 0, errClientGone
 	}
 	w.control.SetReadDeadline(now.Add(maxSilence))
+	if w.transfer.isRefused() { // Its interruption may have come before that deadline.
+		return 0, errShed
+	}
 	w.memory.Receiving.Begin()
 	n, err := w.in.Read(p)
 	w.timer.Start()
@@ -99,6 +108,8 @@ func (w *wire) Read(p []byte) (int, error) {
 	w.received += int64(n)
 	w.counting().Progress(w.sent, w.received)
 	switch {
+	case w.transfer.advance(n):
+		return 0, errShed
 	case err == nil:
 	case err == io.EOF:
 		w.in = http.NoBody // net/http now watches the connection: a new deadline would cancel the request
@@ -135,6 +146,8 @@ func (w *wire) Write(p []byte) (int, error) {
 	n, err := w.out.Write(p)
 	w.timer.Start()
 	w.sent += int64(n)
+	w.shed.Count(n)
+	w.transfer.advance(n)
 	w.counting().Progress(w.sent, w.received)
 	if err != nil {
 		return n, errClientGone

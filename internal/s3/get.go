@@ -130,6 +130,9 @@ func (r *request) getObject() error {
 	d := &download{request: r}
 	_, body, err := r.fs.Get(r.ctx, r.caller, r.bucket, r.key, func(o fs.Object) (offset, length int64, err error) {
 		d.selected, err = r.selectFrom(o)
+		if err == nil {
+			r.beginTransfer(d.selected.length)
+		}
 		mustPay := err == nil && d.selected.length > fs.StreamMemory && r.paid.share != downloading.share
 		if mustPay && !r.tryPay(downloading) {
 			err = errMustWait

@@ -33,6 +33,7 @@ import (
 	"shoal/internal/fs"
 	"shoal/internal/project"
 	"shoal/internal/s3"
+	"shoal/internal/shed"
 	"shoal/internal/stripe"
 	"shoal/internal/txn"
 )
@@ -60,6 +61,7 @@ type frontend struct {
 	server  *httptest.Server
 	client  *http.Client // reaches this front-end, whatever the host
 	log     logBuffer
+	shedder shed.Shedder
 	// pause, if set, is called once, between reading a request and serving it.
 	pause atomic.Pointer[func()]
 	// conn is the flow.ClientConn of the latest request.
@@ -130,7 +132,9 @@ func newFrontend(t *testing.T, c *clustertest.Cluster, secure bool) *frontend {
 		}
 		handler.ServeHTTP(w, r)
 	}))
-	f.server.Listener = flow.NewTable(flow.ConnectionLimit()).Listen(f.server.Listener.(*net.TCPListener))
+	table := flow.NewTable(flow.ConnectionLimit())
+	table.Shedder = &f.shedder
+	f.server.Listener = table.Listen(f.server.Listener.(*net.TCPListener))
 	flow.MeterHeaders(f.server.Config)
 	if secure {
 		f.server.StartTLS()

@@ -65,9 +65,17 @@ func shareFor(requestRoom, replyRoom int) flow.Share {
 // admit waits until the connection and the budget can afford a call.
 // One small call at a time takes the connection's seat, and so gets by even when
 // transfers have used up the budget. A stranger's call always takes the seat.
-func (c *conn) admit(requestRoom, replyRoom int) (*slot, error) {
+func (c *conn) admit(requestRoom, replyRoom int) (_ *slot, err error) {
 	size := freeSlots.Size(requestRoom + replyRoom)
 	share := shareFor(requestRoom, replyRoom)
+	if share != flow.Short {
+		c.beginTransfer()
+		defer func() {
+			if err != nil {
+				c.shed.End()
+			}
+		}()
+	}
 	if err := c.window.Acquire(c.reading, connCost(size)); err != nil {
 		return nil, err
 	}
@@ -92,6 +100,9 @@ func (c *conn) release(s *slot) {
 		c.seatTaken.Store(false)
 	} else {
 		c.memory.Release(s.share, cost(size))
+	}
+	if s.share != flow.Short {
+		c.shed.End()
 	}
 	s.conn, s.Reply, s.Ticket = nil, nil, nil
 	freeSlots.Put(size, s)

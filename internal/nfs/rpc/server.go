@@ -28,12 +28,14 @@ const drainLimit = 10 * time.Second
 
 // A Server serves some programs on any number of connections.
 type Server struct {
-	programs  []Program
-	logger    *slog.Logger
-	budget    *flow.Budget
-	workers   workers
-	now       func() time.Time // the cluster's clock, or nil
-	balancers []netip.Prefix
+	programs         []Program
+	logger           *slog.Logger
+	budget           *flow.Budget
+	workers          workers
+	now              func() time.Time // the cluster's clock, or nil
+	balancers        []netip.Prefix
+	mayMove          func(*Credential) bool // see ShedIf
+	isBehindBalancer bool
 
 	mu       sync.Mutex
 	conns    map[*conn]struct{}
@@ -51,7 +53,7 @@ func NewServer(logger *slog.Logger, budget *flow.Budget, programs ...Program) *S
 // drained. It closes the connection, and returns when none of its calls runs.
 //
 // It reports whether the client has shown that it had every reply, by hanging up after ErrReconnect.
-// A hang-up after Drain does not count: it may be that of a proxy which has lost its client.
+// A hang-up after Drain or shedding does not count: it may be that of a proxy which has lost its client.
 func (s *Server) ServeConn(ctx context.Context, socket net.Conn) (isHeard bool) {
 	c := newConn(ctx, s, socket)
 	defer c.drop(nil)
@@ -60,7 +62,7 @@ func (s *Server) ServeConn(ctx context.Context, socket net.Conn) (isHeard bool) 
 		defer s.leave(c)
 		c.serve()
 	}
-	return c.isHeard && !s.isDraining()
+	return c.isHeard && !s.isDraining() && !c.shed.IsLeaving()
 }
 
 func (s *Server) isDraining() bool {

@@ -1,0 +1,72 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"shoal/internal/flow"
+	"shoal/internal/shed"
+	"shoal/internal/shed/shedtest"
+)
+
+// startLargeCalls sends two large calls that wait for the gate, and half of a third.
+func startLargeCalls(t *testing.T, f *fixture, shedder *shed.Shedder) (client, *flow.Conn) {
+	tcp, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	table := flow.NewTable(flow.ConnectionLimit())
+	table.Shedder = shedder
+	l := table.Listen(tcp)
+	t.Cleanup(func() { l.Close() })
+	c := dial(t, l)
+	c.SetDeadline(time.Now().Add(time.Minute))
+	conn, _ := l.Accept()
+	go f.ServeConn(f.ctx, conn)
+
+	served := f.served.Load()
+	c.Write(largeCall(1))
+	c.Write(largeCall(2))
+	c.Write(largeCall(3)[:largeRequest/2])
+	for f.served.Load() < served+2 {
+		time.Sleep(time.Millisecond)
+	}
+	return c, conn.(*flow.Conn)
+}
+
+func largeCall(xid uint32) []byte {
+	return record(append(message(xid, procWait), make([]byte, largeRequest)...))
+}
+
+func TestAConnectionThatIsShedAnswersWhatItHasReadAndServesNothingElse(t *testing.T) {
+	f, staying := newFixture(t, 4*smallBudget), newFixture(t, 4*smallBudget)
+	f.ShedIf(func(*Credential) bool { return true }, true)
+	staying.ShedIf(func(*Credential) bool { return false }, true)
+	var shedder shed.Shedder
+	c, conn := startLargeCalls(t, f, &shedder)
+	_, stayingConn := startLargeCalls(t, staying, &shedder)
+	shedtest.ShedAll(t, &shedder)
+	<-f.connections()[0].reading.Done()
+
+	// The calls outlast the limit of an ordinary close, and the client goes on sending meanwhile.
+	c.Write(largeCall(3)[largeRequest/2:])
+	c.Write(record(echo(4, nil)))
+	time.Sleep(reconnectLimit + lingerLimit/2)
+	close(f.gate)
+	close(staying.gate)
+	var xids uint32
+	for range 2 {
+		if reply := c.receive(); reply != nil {
+			xids += binary.BigEndian.Uint32(reply)
+		}
+	}
+	if _, err := c.in.ReadByte(); xids != 1+2 || err != io.EOF || f.served.Load() != 2 {
+		t.Errorf("%d calls were served, the xids of the replies add up to %d, and then came %v", f.served.Load(), xids, err)
+	}
+	if !conn.Shed.IsLeaving() || stayingConn.Shed.IsLeaving() {
+		t.Error("the wrong connection was shed")
+	}
+}
