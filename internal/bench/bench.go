@@ -42,6 +42,9 @@ type Options struct {
 	Frontends []string
 	// Skew gives the k'th front-end a share of 1/k^Skew of the clients.
 	Skew float64
+	// Pinned keeps each client to its first front-end's address. Otherwise a client whose connection
+	// is broken or ended tries another, as DNS or a balancer would have it.
+	Pinned bool
 	// Connections is the number of simulated clients; zero means one for each worker.
 	Connections int
 	// Depth is how many transfers of one file are in flight.

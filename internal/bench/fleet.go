@@ -49,7 +49,7 @@ func (o *Options) connector(frontends []clusterfile.Frontend) connector {
 			return nativeDialer(ctx, template, nfs, o.Cluster.Export), nil
 		}
 		return func(route []int) store {
-			transport := nfsclient.NewFailover(pick(nfs, route), traffic.policyAt(route[0], policy))
+			transport := nfsclient.NewFailover(o.pick(nfs, route), traffic.policyAt(route[0], policy))
 			if !o.isAlone {
 				transport.MaxUnsent = maxUnsent
 			}
@@ -75,12 +75,15 @@ func (o *Options) s3Dialer(endpoints []string, policy failover.Policy, traffic *
 	}
 	_, err := open(endpoints, policy)
 	return func(route []int) store {
-		client, _ := open(pick(endpoints, route), traffic.policyAt(route[0], policy)) // the endpoints were checked above
+		client, _ := open(o.pick(endpoints, route), traffic.policyAt(route[0], policy)) // the endpoints were checked above
 		return &s3Store{Client: client, depth: o.Depth, partSize: o.PartSize, traffic: traffic}
 	}, err
 }
 
-func pick(all []string, route []int) []string {
+func (o *Options) pick(all []string, route []int) []string {
+	if o.Pinned {
+		route = route[:1]
+	}
 	picked := make([]string, len(route))
 	for i, n := range route {
 		picked[i] = all[n]

@@ -84,6 +84,7 @@ func (s *s3Store) putParts(ctx context.Context, bucket, key string, data *io.Sec
 	err = inFlight(ctx, len(parts), s.depth, func(ctx context.Context, i int) error {
 		piece, req := whole.piece(i, partSize), upload.PartRequest(i+1)
 		req.Stream = io.NewSectionReader(data, piece.offset, piece.length)
+		req.NumbersAttempts = true
 		resp, err := s.send(ctx, req)
 		parts[i] = s3client.Part{Number: i + 1, ETag: resp.ETag()}
 		return err

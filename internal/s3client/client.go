@@ -7,6 +7,7 @@ package s3client
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"encoding/xml"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -31,7 +33,7 @@ var ErrBroken = errors.New("connection broken")
 // Config says where a Client sends requests, and as whom.
 type Config struct {
 	// Endpoints are URLs such as http://127.0.0.1:9000. A Client stays with
-	// the first until it fails, then moves to the next.
+	// the first until that fails or ends a connection, then moves to the next.
 	Endpoints                    []string
 	AccessKey, SecretKey, Region string
 	Policy                       failover.Policy
@@ -53,6 +55,8 @@ type Request struct {
 	// Sink, if set, receives a successful response's body, a piece at a time.
 	// A repeated attempt starts again at offset zero.
 	Sink io.WriterAt
+	// NumbersAttempts sends the headers by which the AWS SDKs tell their attempts apart.
+	NumbersAttempts bool
 }
 
 // Response is a successful answer.
@@ -72,6 +76,8 @@ func (r *Response) Header(name string) string {
 	}
 	return ""
 }
+
+func (r *Response) endsConnection() bool { return strings.EqualFold(r.Header("connection"), "close") }
 
 // ETag returns the entity tag, with its quotes.
 func (r *Response) ETag() string { return r.Header("etag") }
@@ -141,11 +147,16 @@ func (c *Client) Close() error {
 
 // Do sends req. Any status from 300 up is returned as an *Error.
 func (c *Client) Do(ctx context.Context, req Request) (resp Response, err error) {
+	number := c.numberer(&req)
 	err = c.config.Policy.Run(ctx, func() (retry bool, err error) {
+		number()
 		conn, moves, err := c.acquire(ctx)
 		if err == nil {
 			resp, err = conn.roundTrip(ctx, &req)
 			c.release(conn, moves)
+		}
+		if err == nil && resp.endsConnection() {
+			c.abandon(moves) // as DNS or a balancer would choose again
 		}
 		if err == nil && resp.Status >= http.StatusMultipleChoices {
 			refusal := &Error{Status: resp.Status}
@@ -169,6 +180,22 @@ func (c *Client) Do(ctx context.Context, req Request) (resp Response, err error)
 		return false, err
 	})
 	return resp, err
+}
+
+// numberer returns what must be called before each attempt at req.
+func (c *Client) numberer(req *Request) func() {
+	if !req.NumbersAttempts {
+		return func() {}
+	}
+	header, attempt := append(slices.Clone(req.Header), Field{"amz-sdk-invocation-id", rand.Text()}), 0
+	return func() {
+		attempt++
+		numbered := fmt.Sprintf("attempt=%d", attempt)
+		if c.config.Policy.Patience == 0 {
+			numbered += "; max=1"
+		}
+		req.Header = append(slices.Clip(header), Field{"amz-sdk-request", numbered})
+	}
 }
 
 func (c *Client) acquire(ctx context.Context) (_ *conn, moves int, err error) {

@@ -147,7 +147,7 @@ func (c *conn) receive(req *Request) (resp Response, err error) {
 	}
 	length, err := strconv.ParseUint(resp.Header("content-length"), 10, 63)
 	hasLength := err == nil
-	keepAlive := !strings.EqualFold(resp.Header("connection"), "close")
+	keepAlive := !resp.endsConnection()
 
 	switch {
 	case req.Method == http.MethodHead || resp.Status == http.StatusNoContent || resp.Status == http.StatusNotModified:

@@ -6,6 +6,7 @@ import subprocess
 import time
 
 MTU = 9000
+BRIDGE = "segment"
 BUFFER_SECONDS = 0.5  # of each class of a port, at the rate that it was first given
 EXPEDITED = "0xb8"  # the type of service that stands for DSCP 46
 RAGGED_LEVELS = {0.25: 3, 0.6: 5}  # a share of the rate, and how many of 24 links have it
@@ -28,7 +29,8 @@ class Machine:
 
     clients = "10.88.0.0/16"
 
-    def __init__(self, number):
+    def __init__(self, number: int, is_bridged: bool = False) -> None:
+        """Bridged machines share one Ethernet segment, on which addresses can float. Others are routed."""
         self.port, self.address, gateway = f"port{number}", f"10.88.{number}.2", f"10.88.{number}.1"
         holder = subprocess.Popen(["unshare", "--net", "sleep", "infinity"])
         while os.readlink(f"/proc/{holder.pid}/ns/net") == os.readlink("/proc/self/ns/net"):
@@ -36,12 +38,12 @@ class Machine:
         self.enter = ["nsenter", f"--net=/proc/{holder.pid}/ns/net"]
         batch([], "ip", [
             f"link add {self.port} up mtu {MTU} type veth peer eth0 mtu {MTU} netns {holder.pid}",
-            f"addr add {gateway}/24 dev {self.port}",
+            f"link set {self.port} master {BRIDGE}" if is_bridged else f"addr add {gateway}/24 dev {self.port}",
         ])
         batch(self.enter, "ip", [
             "link set lo up",
             "link set eth0 up",
-            f"addr add {self.address}/24 dev eth0",
+            f"addr add {self.address}/{16 if is_bridged else 24} dev eth0",
             f"route add default via {gateway}",
         ])
 
@@ -86,8 +88,8 @@ def port_counter(machines: list[Machine], column: int) -> int:
     return sum(int(row[column]) for row in rows if row[0] in ports)
 
 
-def start_switch():
-    batch([], "ip", ["link set lo up"])
+def start_switch(has_bridge: bool) -> None:
+    batch([], "ip", ["link set lo up", *[f"link add {BRIDGE} up mtu {MTU} type bridge"] * has_bridge])
     with open("/proc/sys/net/ipv4/ip_forward", "w") as setting:
         setting.write("1")
 

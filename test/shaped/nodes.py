@@ -9,6 +9,7 @@ import time
 
 FIRST_SERVER_PORT, FIRST_FRONTEND_PORT, FIRST_RELAY_PORT = 21000, 22000, 23000
 SEED_ENCLOSURES = 3
+FLOATING_NETWORK = "10.88.250"
 START_SECONDS = 60
 THROTTLE_SECONDS = 0.1
 
@@ -86,13 +87,16 @@ class Cluster:
         key = json.loads(self.tool("key", "create", "root", "--uid=0", "--gid=0", "--grant=*=read-write", "--json", self.seed_flag()))
         self.file.update(access_key=key["id"], secret_key=key["secret"])
 
-    def add_frontend(self, machine, cores, flags):
+    def add_frontend(self, machine, cores, flags, floats: bool = False):
         number = len(self.file["frontends"])
         name = f"fe{number}"
-        port = FIRST_FRONTEND_PORT + 3 * number
+        port = FIRST_FRONTEND_PORT + (0 if floats else 3 * number)
         s3, nfs, admin = f"{machine.address}:{port}", f"{machine.address}:{port + 1}", f"127.0.0.1:{port + 2}"
         self.frontend_machines.append(machine)
-        arguments = ["frontend", "--name", name, "--s3", s3, "--nfs", nfs, "--admin", admin, self.seed_flag(), *flags]
+        doors = ["--s3", s3, "--nfs", nfs]
+        if floats:
+            doors = [f"--s3=:{port}", f"--nfs=:{port + 1}", "--floating-interface=eth0", "--floating-check=none"]
+        arguments = ["frontend", "--name", name, *doors, "--admin", admin, self.seed_flag(), *flags]
         self.prefixes[name] = machine.address, machine.enter + pinned(cores)
         process = self.start(name, machine.enter + pinned(cores), arguments)
         self.file["frontends"].append({"name": name, "s3": f"http://{s3}", "nfs": nfs, "mount": nfs, "admin": f"http://{admin}", **process})
@@ -110,6 +114,25 @@ class Cluster:
                 argv += ["--admin", node["admin"], "--sinks", ",".join(e["relay"] for e in enclosures)]
             self.processes.append(subprocess.Popen(prefix + argv))
             eventually([*self.client.enter, "bash", "-c", f": </dev/tcp/{address}/{port}"])
+
+    def float_addresses(self, each: int) -> None:
+        """Gives each front-end so many floating addresses, and names only those to the load."""
+        frontends = {f["name"]: f for f in self.file["frontends"]}
+        self.tool("address", "add", f"{FLOATING_NETWORK}.1-{FLOATING_NETWORK}.{each * len(frontends)}", self.seed_flag())
+        deadline = time.monotonic() + START_SECONDS
+        while True:
+            pool = json.loads(self.tool("address", "list", "--json", self.seed_flag()))
+            if all(sum(a["frontend"] == name for a in pool) == each for name in frontends):
+                break
+            if time.monotonic() > deadline:
+                raise SystemExit(f"the floating addresses are not spread evenly: {pool}")
+            time.sleep(0.5)
+        entries = []
+        for a in sorted(pool, key=lambda a: list(frontends).index(a["frontend"])):
+            nfs = f"{a['address']}:{FIRST_FRONTEND_PORT + 1}"
+            entries.append(frontends[a["frontend"]] | {"nfs": nfs, "mount": nfs, "s3": f"http://{a['address']}:{FIRST_FRONTEND_PORT}"})
+        with open(self.path, "w") as file:
+            json.dump(self.file | {"frontends": entries}, file)
 
     def add_mount(self, cores: str | None, flags: list[str]) -> None:
         """Mounts the cluster on the client's machine."""

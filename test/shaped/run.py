@@ -51,6 +51,7 @@ def parse_options():
     option("--slow-frontends", type=int, default=0, help="slow the first so many, by one or both of the next two options")
     option("--slow-frontend-link", type=float, default=0, help="MB/s of their links, each way")
     option("--slow-frontend-cpu", type=float, default=0, help="the share of every 100 ms for which they may run")
+    option("--floating", type=int, default=0, help="floating addresses for each front-end; every client keeps to one")
     option("--ignore-mark", action="store_true", help="give the switch no priority class")
     option("--fault", choices=["throttled-server", "frozen-server"], help="strikes during the last checkpoint")
     for role in "frontend", "enclosure", "load":
@@ -88,10 +89,10 @@ def enclosure_links(options: argparse.Namespace) -> float:
 
 def start_cluster(options, directory, cleanup):
     """Returns the cluster, and its enclosures' machines."""
-    network.start_switch()
-    has_network = options.link or options.fault or any(frontend_links(options))
+    network.start_switch(bool(options.floating))
+    has_network = options.floating or options.link or options.fault or any(frontend_links(options))
     count = 1 + options.enclosures + options.frontends
-    client, *machines = (network.Machine(n) if has_network else network.Loopback for n in range(count))
+    client, *machines = (network.Machine(n, bool(options.floating)) if has_network else network.Loopback for n in range(count))
     enclosures, frontends = machines[: options.enclosures], machines[options.enclosures :]
 
     cluster = nodes.Cluster(options.shoal, directory, client)
@@ -106,10 +107,12 @@ def start_cluster(options, directory, cleanup):
     for machine, link in zip(frontends, frontend_links(options)):
         if link:
             machine.limit(link, not options.ignore_mark)
-        cluster.add_frontend(machine, options.frontend_cores, sharing + options.frontend_flag)
+        cluster.add_frontend(machine, options.frontend_cores, sharing + options.frontend_flag, bool(options.floating))
     if options.table:
         cluster.add_relays(options.loader or options.shoal)
     cluster.await_service()
+    if options.floating:
+        cluster.float_addresses(options.floating)
     for _ in range(options.mounts if options.protocol == "mount" else 0):
         cluster.add_mount(options.load_cores, ["--write-behind", *options.mount_flag])
     return cluster, enclosures
@@ -142,7 +145,7 @@ def train(options, cluster, enclosures, on_last_checkpoint):
     """Returns the load's result. To that it adds the epochs, and the bytes that left the client and reached the enclosures during checkpoints."""
     carried, sent, first_epoch = 0, 0, cluster.epoch()
     route = ["--protocol=posix", "--mounts=" + ",".join(cluster.mounts)] if cluster.mounts else [f"--protocol={options.protocol}"]
-    argv = [options.loader or options.shoal, "bench", "train", "--cluster", cluster.path, "--json", "--keep", *route, *["--table"] * options.table, *options.load]
+    argv = [options.loader or options.shoal, "bench", "train", "--cluster", cluster.path, "--json", "--keep", *route, *["--table"] * options.table, *["--pinned"] * bool(options.floating), *options.load]
     with tempfile.TemporaryFile() as result:
         load = subprocess.Popen(cluster.client.enter + nodes.pinned(options.load_cores) + argv, stdout=result, stderr=subprocess.PIPE, text=True)
         line = ""
@@ -176,6 +179,7 @@ def figures_of(options, cluster, result):
     figures["stored_to_written"] = cluster.bytes_in_stripes() / written
     figures["extra_space_percent"] = 100 * (figures["stored_to_written"] * data_share - 1)
     figures["cleaned_to_written"] = sum(cluster.values('shoal_stripe_upkeep_bytes_total{task="clean"}')) / written
+    figures["shed"] = sum(cluster.values("shoal_shed_connections_total"))
     for phase in result["phases"]:
         if phase["name"].startswith(("reads", "streams")):
             figures[phase["name"].replace("s ", "_p50_") + "_ms"] = phase["latency_ms"]["p50"]
@@ -202,6 +206,7 @@ def brief(figures: dict[str, float]) -> str:
         "restore_percent": "restore {:.0f}%",
         "extra_space_percent": "extra space {:.0f}%",
         "epochs": "epochs {:.0f}",
+        "shed": "shed {:.0f}",
         "resent_percent": "resent {:.0f}%",
         "read_p99_during_ms": "samples' p99 {:.0f} ms while saving",
         "read_p99_after_ms": "{:.0f} ms afterwards",
