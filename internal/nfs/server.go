@@ -128,13 +128,12 @@ func NewServer(o Options) *Server {
 	)
 	s.rpc.UseClock(o.DB.Now)
 	s.rpc.TrustBalancers(o.Balancers)
-	s.rpc.ShedIf(mayBeShed, o.BehindBalancer)
+	s.rpc.ShedIf(mayBeClosed, o.BehindBalancer)
 	return s
 }
 
-// mayBeShed is false for a native mount, which chooses its front-ends itself and takes a close for a failure.
-// It is false too for a client whose writes may be unstable, since it would have to send those again.
-func mayBeShed(c *rpc.Credential) bool { return c.Mount == 0 && c.Stamp != stampResends }
+// mayBeClosed is false for a client whose writes may be unstable, since it would have to send those again.
+func mayBeClosed(c *rpc.Credential) bool { return c.Stamp != stampResends }
 
 // ServeConn serves a connection until it fails or ctx ends, and closes it. Unless
 // it came from a flow.Table, its requests are not known to have been held up.

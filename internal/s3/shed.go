@@ -6,6 +6,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"shoal/internal/shed"
 )
 
 // A connection that is shed is closed after its next answer, so that DNS or a balancer chooses again.
@@ -40,6 +42,8 @@ func (t *transfer) Cost() int64 {
 	}
 	return t.size + t.left.Load() // more than for any that can go at once
 }
+
+func (t *transfer) Way() shed.Way { return shed.Reconnects }
 
 func (t *transfer) Leave() {
 	if t.state.CompareAndSwap(refusable, refused) {

@@ -33,7 +33,7 @@ func (s *Shedder) tiedByAddress() map[netip.Addr][]*Conn {
 	tied := map[netip.Addr][]*Conn{}
 	for c := range s.busy {
 		conns, isKnown := tied[c.local]
-		if !c.isTied || c.exit == nil || isKnown && conns == nil {
+		if !c.leavesBy(WithAddress) || isKnown && conns == nil {
 			tied[c.local] = nil
 		} else {
 			tied[c.local] = append(conns, c)
@@ -70,7 +70,7 @@ func (s *Shedder) part() {
 	for c := range s.busy {
 		if _, isParting := s.parting[c.local]; isParting {
 			isBusy[c.local] = true
-			if c.isTied && c.exit != nil && !c.IsLeaving() {
+			if c.leavesBy(WithAddress) && !c.IsLeaving() {
 				c.leave()
 			}
 		}

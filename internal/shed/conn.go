@@ -16,7 +16,6 @@ type Conn struct {
 	// These are under the shedder's lock.
 	transfers int
 	wasBusy   bool
-	isTied    bool
 	exit      Exit
 }
 
@@ -25,9 +24,21 @@ type Conn struct {
 type Exit interface {
 	// Cost is about how many bytes would be sent again, or would have to move before the client could go.
 	Cost() int64
-	// Leave is called at most once.
+	Way() Way
 	Leave()
 }
+
+// A Way is how a client gets to another front-end.
+type Way int
+
+const (
+	// Reconnects is for a client whose next connection may reach another.
+	Reconnects Way = iota
+	// WithAddress is for one that will only ever call this address. It is asked to leave when the address is about to move.
+	WithAddress
+	// Chooses is for one that picks a front-end for each transfer. It has left once its connection is idle, and may come back.
+	Chooses
+)
 
 // Open is for each new connection, from a host to a local address. There is nothing to close. It returns nil if s is nil.
 func (s *Shedder) Open(host, local netip.Addr) *Conn {
@@ -35,14 +46,6 @@ func (s *Shedder) Open(host, local netip.Addr) *Conn {
 		return nil
 	}
 	return &Conn{shedder: s, host: host, local: local, opened: time.Now()}
-}
-
-// Tie says that the client will only ever call this address. It is then asked to leave only when the address
-// is about to move, and should wait for that. Tie must come before Begin.
-func (c *Conn) Tie() {
-	if c != nil {
-		c.isTied = true
-	}
 }
 
 // Begin says that a large transfer is under way, or waits its turn, until End is called.
@@ -76,6 +79,9 @@ func (c *Conn) End() {
 	defer s.mu.Unlock()
 	c.transfers--
 	if c.transfers == 0 {
+		if c.leavesBy(Chooses) {
+			c.isLeaving.Store(false)
+		}
 		delete(s.busy, c)
 		c.exit = nil
 	}
@@ -87,6 +93,9 @@ func (c *Conn) Count(bytes int) {
 		c.shedder.moved.Add(int64(bytes))
 	}
 }
+
+// leavesBy needs the shedder's lock.
+func (c *Conn) leavesBy(way Way) bool { return c.exit != nil && c.exit.Way() == way }
 
 // leave needs the shedder's lock.
 func (c *Conn) leave() {

@@ -57,6 +57,13 @@ type writer struct {
 func (w *writer) Cost() int64 { return 0 }
 func (w *writer) Leave()      {}
 
+func (w *writer) Way() Way {
+	if w.address.IsValid() {
+		return WithAddress
+	}
+	return Reconnects
+}
+
 func inWorld(t *testing.T, test func(*testing.T, *world)) {
 	for seed := range uint64(3) {
 		synctest.Test(t, func(t *testing.T) {
@@ -178,9 +185,6 @@ func (w *world) advance() int {
 		}
 		if writer.conn == nil && time.Now().After(writer.startsAt) {
 			writer.conn = writer.node.Open(writer.host, writer.address)
-			if writer.address.IsValid() {
-				writer.conn.Tie()
-			}
 			writer.conn.Begin(writer)
 		}
 		if writer.conn != nil {

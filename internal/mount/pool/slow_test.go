@@ -106,3 +106,16 @@ func TestOnlyPartsOfAppendsStayWithAFrontendThatIsAvoided(t *testing.T) {
 		}
 	})
 }
+
+func TestAMountHeedsAdviceToLeaveUnlessAllGiveIt(t *testing.T) {
+	withLinks(t, 2, func(t *testing.T, links []*Link) {
+		advice := &nfsclient.Call{Payload: new(io.SectionReader), IsAdvisedToLeave: true}
+		links[0].noteAnswerTo(advice, time.Now())
+		wantAvoided(t, links, 1)
+		time.Sleep(heedFor / 2)
+		links[1].noteAnswerTo(advice, time.Now())
+		wantAvoided(t, links, 0)
+		time.Sleep(heedFor / 2)
+		wantAvoided(t, []*Link{links[1], links[0]}, 1)
+	})
+}

@@ -34,7 +34,7 @@ type Server struct {
 	workers          workers
 	now              func() time.Time // the cluster's clock, or nil
 	balancers        []netip.Prefix
-	mayMove          func(*Credential) bool // see ShedIf
+	mayClose         func(*Credential) bool // see ShedIf
 	isBehindBalancer bool
 
 	mu       sync.Mutex
@@ -62,7 +62,7 @@ func (s *Server) ServeConn(ctx context.Context, socket net.Conn) (isHeard bool) 
 		defer s.leave(c)
 		c.serve()
 	}
-	return c.isHeard && !s.isDraining() && !c.shed.IsLeaving()
+	return c.isHeard && !s.isDraining() && !c.isShed.Load()
 }
 
 func (s *Server) isDraining() bool {

@@ -8,20 +8,25 @@ import (
 	"time"
 
 	"shoal/internal/flow"
+	"shoal/internal/nfsclient"
 	"shoal/internal/shed"
 	"shoal/internal/shed/shedtest"
 )
 
-// startLargeCalls sends two large calls that wait for the gate, and half of a third.
-func startLargeCalls(t *testing.T, f *fixture, shedder *shed.Shedder) (client, *flow.Conn) {
+func listenToShed(t *testing.T, shedder *shed.Shedder) net.Listener {
 	tcp, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(func() { tcp.Close() })
 	table := flow.NewTable(flow.ConnectionLimit())
 	table.Shedder = shedder
-	l := table.Listen(tcp)
-	t.Cleanup(func() { l.Close() })
+	return table.Listen(tcp)
+}
+
+// startLargeCalls sends two large calls that wait for the gate, and half of a third.
+func startLargeCalls(t *testing.T, f *fixture, shedder *shed.Shedder) (client, *flow.Conn) {
+	l := listenToShed(t, shedder)
 	c := dial(t, l)
 	c.SetDeadline(time.Now().Add(time.Minute))
 	conn, _ := l.Accept()
@@ -68,5 +73,33 @@ func TestAConnectionThatIsShedAnswersWhatItHasReadAndServesNothingElse(t *testin
 	}
 	if !conn.Shed.IsLeaving() || stayingConn.Shed.IsLeaving() {
 		t.Error("the wrong connection was shed")
+	}
+}
+
+func TestANativeMountIsOnlyAdvisedToLeave(t *testing.T) {
+	f := newFixture(t, 4*smallBudget)
+	f.ShedIf(func(*Credential) bool { return true }, true)
+	var shedder shed.Shedder
+	l := listenToShed(t, &shedder)
+	mount, err := nfsclient.DialConn(t.Context(), l.Addr().String(), time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer mount.Close()
+	conn, _ := l.Accept()
+	go f.ServeConn(f.ctx, conn)
+	shedtest.ShedAll(t, &shedder)
+	go func() {
+		for len(f.connections()) == 0 || !f.connections()[0].owesAdvice.Load() {
+			time.Sleep(time.Millisecond)
+		}
+		close(f.gate)
+	}()
+
+	dated := words(1, typeCall, rpcVersion, testProgram, testVersion, procWait, authNone, 0, verifierDates, 0)
+	for i, call := range []*nfsclient.Call{{XID: 1, Message: append(dated, make([]byte, largeRequest)...)}, {XID: 2, Message: echo(2, nil)}} {
+		if err := mount.RoundTrip(t.Context(), call); err != nil || call.IsAdvisedToLeave != (i == 0) {
+			t.Errorf("call %d got %v, and advice: %t", call.XID, err, call.IsAdvisedToLeave)
+		}
 	}
 }

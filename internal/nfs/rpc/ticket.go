@@ -21,7 +21,7 @@ func (c *conn) queue(head []byte) *fair.Ticket {
 	if h.decode(&args) != nil || !credential.decode(h.flavour, h.credential) {
 		return nil
 	}
-	c.noteCaller(&credential)
+	c.noteCaller(&h, &credential)
 	p := c.server.program(h.program)
 	if p == nil || p.Queue == nil {
 		return nil
