@@ -43,20 +43,21 @@ func (s *Shedder) tiedByAddress() map[netip.Addr][]*Conn {
 }
 
 // chooseAddresses picks those that are to go, with up to limit connections, and returns how many they have.
-// usual is the load of a fellow.
-func (s *Shedder) chooseAddresses(own, usual Load, limit int) (chosen int) {
+func (s *Shedder) chooseAddresses(own Load, v verdict, limit int) (chosen int) {
 	s.mu.Lock()
 	tied := s.tiedByAddress()
 	s.mu.Unlock()
 	busiestFirst := func(a, b netip.Addr) int { return cmp.Or(len(tied[b])-len(tied[a]), a.Compare(b)) }
 	for _, addr := range slices.SortedFunc(maps.Keys(tied), busiestFirst) {
 		count := len(tied[addr])
-		heir := Load{Busy: usual.Busy + float64(count), Rate: usual.Rate}
+		heir := Load{Busy: v.usual.Busy + float64(count), Rate: v.usual.Rate}
 		isWorthIt := count > 0 && worthBy*heir.pace() < own.pace()
 		if isWorthIt && chosen+count <= limit && s.Addresses.CanHandOver(addr) {
 			s.parting[addr] = time.Now()
-			own.Busy -= float64(count)
 			chosen += count
+			if !v.isWeak {
+				own.Busy -= float64(count)
+			}
 		}
 	}
 	return chosen

@@ -31,10 +31,14 @@ const (
 	rateMemory = 500 * time.Millisecond
 	// oldestReport is the age at which a report no longer speaks for its front-end.
 	oldestReport = 2 * time.Second
-	// A front-end sheds once it has been behind for behindFor.
-	behindFor = 300 * time.Millisecond
+	// A front-end sheds once it has been behind for behindFor, and a usual connection has moved behindBytes meanwhile.
+	// The rates of transfers that have hardly begun, or that all wait for the enclosures, differ only by chance.
+	behindFor   = 300 * time.Millisecond
+	behindBytes = 512 << 10
 	// It then waits for settleTime, so that the loads show what that has done.
 	settleTime = 500 * time.Millisecond
+	// A weak one sheds every busy connection for weakFor. Its share would be small, and whoever stayed would end last.
+	weakFor = 10 * time.Second
 
 	// It may shed turnover times the most connections that have lately been busy.
 	// Both counts fade over turnoverMemory.
@@ -55,7 +59,8 @@ type Shedder struct {
 
 	// These are Run's own.
 	past              []datedLoad // the oldest first
-	dueAt             time.Time   // when it will shed, if it is behind until then
+	dueAt             time.Time   // before which it does not shed again
+	wellAt, weakUntil time.Time   // wellAt is when it was last not behind
 	mostBusy, wasShed float64
 	parting           map[netip.Addr]time.Time // since when each address is to go
 }
@@ -76,6 +81,7 @@ type Fellows interface {
 // Run sheds connections whenever the front-end is behind, until ctx ends. Only one Run may be under way.
 func (s *Shedder) Run(ctx context.Context, fellows Fellows) {
 	s.moved.Store(0)
+	s.wellAt = time.Now()
 	s.parting = map[netip.Addr]time.Time{}
 	s.past = []datedLoad{{at: time.Now()}}
 	for ticks := time.Tick(lookInterval); ; {
@@ -98,21 +104,28 @@ func (s *Shedder) look(fellows Fellows) {
 	if own.isFull() {
 		v = s.judgeNowAndThen(own, fellows.Reports())
 	}
-	surplusGauge.Set(v.surplus)
 	if v.surplus == 0 {
-		if earliest := own.at.Add(behindFor); earliest.After(s.dueAt) {
-			s.dueAt = earliest
-		}
-		return
+		s.wellAt = own.at
 	}
-	if own.at.Before(s.dueAt) {
+	behind := own.at.Sub(s.wellAt)
+	if behind < behindFor || behind.Seconds() < behindBytes*v.usual.pace() {
+		v = verdict{}
+	}
+	if v.isWeak {
+		s.weakUntil = own.at.Add(weakFor)
+	}
+	if own.at.Before(s.weakUntil) {
+		v.surplus = own.Busy
+	}
+	surplusGauge.Set(v.surplus)
+	if v.surplus == 0 || own.at.Before(s.dueAt) {
 		return
 	}
 	s.dueAt = own.at.Add(settleTime)
 	limit := int(turnover*s.mostBusy - s.wasShed)
 	count := s.shed(int(v.surplus), limit)
 	if count == 0 && v.isSlow && s.Addresses != nil {
-		count = s.chooseAddresses(own.Load, v.usual, limit)
+		count = s.chooseAddresses(own.Load, v, limit)
 	}
 	s.wasShed += float64(count)
 }

@@ -7,13 +7,14 @@ import (
 )
 
 const (
-	// keep is how many busy connections a front-end never sheds. So few have it almost to themselves.
+	// keep is how many busy connections a front-end does not shed, unless it is weak. So few have it almost to themselves.
 	keep = 2
 	// quickRate is the bytes a second at which a connection has nothing to gain elsewhere.
 	quickRate = 100 << 20
 	// A front-end is behind if it has behindBy times its share of the busy connections.
 	behindBy = 1.4
 	// It is slow if its connections also move slowBy times slower than those of most fellows, and those are busy.
+	// It is weak if all its connections together do so too. It is then not merely crowded.
 	slowBy = 2
 )
 
@@ -38,9 +39,9 @@ func (l Load) pace() float64 { return l.Busy / max(l.Rate, 1) }
 // A verdict is the zero value unless the front-end is behind.
 type verdict struct {
 	// surplus is how many of its busy connections would be better served elsewhere.
-	surplus float64
-	isSlow  bool
-	usual   Load // of the fellow with the median pace
+	surplus        float64
+	isSlow, isWeak bool
+	usual          Load // of the fellow with the median pace
 }
 
 // judge shares out all the busy connections in proportion to what each front-end can do.
@@ -73,5 +74,8 @@ func judge(own Load, fellows []Report) verdict {
 	if own.Busy < behindBy*share || own.pace() < behindBy*usual.pace() {
 		return verdict{}
 	}
-	return verdict{surplus: own.Busy - share, isSlow: usual.isFull() && own.pace() >= slowBy*usual.pace(), usual: usual}
+	v := verdict{surplus: own.Busy - share, usual: usual}
+	v.isSlow = usual.isFull() && own.pace() >= slowBy*usual.pace()
+	v.isWeak = v.isSlow && slowBy*own.Rate <= usual.Rate
+	return v
 }

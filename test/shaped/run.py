@@ -159,7 +159,7 @@ def train(options, cluster, enclosures, on_last_checkpoint):
                 case ["checkpoint", _, "of", _, "saved", *_]:
                     carried += network.bytes_into(enclosures)
                     sent += network.bytes_out_of([cluster.client])
-                case _ if options.table:
+                case _ if options.table or "--table" in options.load:
                     print(line, end="", file=sys.stderr)
         if load.wait():
             raise SystemExit(f"the load failed: {line}")
@@ -169,7 +169,7 @@ def train(options, cluster, enclosures, on_last_checkpoint):
 
 def figures_of(options, cluster, result):
     figures = result["summary"]
-    if options.table:
+    if "table" in result:
         figures["table"] = result["table"]
     last = result["rounds"][-1]
     written = sum(p["bytes"] for p in result["phases"] if p["name"].startswith(("save", "write")))
