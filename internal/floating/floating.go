@@ -83,12 +83,13 @@ type member struct {
 	namedDecline bool                  // likewise
 	cutOff       atomic.Pointer[error] // the last result of whyCutOff
 
-	tenures    map[netip.Addr]*tenure
-	seenTerms  map[cluster.SessionID]seenTerm
-	unfitSince map[cluster.SessionID]time.Time
-	able       []cluster.SessionID // the members that can hold addresses
-	ableSince  time.Time
-	lively     map[cluster.SessionID]bool // serving, and heard in the latest round of heartbeats
+	tenures     map[netip.Addr]*tenure
+	seenTerms   map[cluster.SessionID]seenTerm
+	unfitSince  map[cluster.SessionID]time.Time
+	able        []cluster.SessionID // the members that can hold addresses
+	ableSince   time.Time
+	declineSeen time.Time                  // when a member last declined addresses
+	lively      map[cluster.SessionID]bool // serving, and heard in the latest round of heartbeats
 }
 
 // A seenTerm is a member's record, and since when this session has seen it unchanged.
@@ -288,7 +289,8 @@ func (m *member) tend(ctx context.Context, c claim, heir cluster.SessionID, flow
 		m.tenures[c.addr] = t
 	}
 	// An heir that seems poor may be dead, and stripped by those who noticed first.
-	if heir != self && time.Since(m.ableSince) >= settleTime && (m.lively[heir] || heir != 0 && !t.lowered.IsZero()) {
+	isWanted := heir != self && time.Since(m.ableSince) >= settleTime && (m.lively[heir] || heir != 0 && !t.lowered.IsZero())
+	if isWanted && !m.mustStay(c.addr) {
 		return m.give(ctx, c, t, heir)
 	}
 	return m.hold(ctx, c, t, flows)

@@ -12,6 +12,9 @@ import (
 
 // A front-end that is slow hands over some of its addresses: see package shed. It first says in its record as a member
 // that it declines more, or its heir would even the shares at once. The others then leave it out of their spread.
+//
+// A move resets connections. NFS clients send their calls again, but an S3 client need not. With no fault, that
+// must not happen to it. So neither a hand-over nor the evening of the shares afterwards moves an address that has one.
 
 const (
 	// declineFor is how long after its last hand-over a front-end takes its share again.
@@ -22,13 +25,31 @@ const (
 
 // handOvers are under the host's lock.
 type handOvers struct {
-	askedAt  map[netip.Addr]time.Time
-	lastAt   time.Time
-	hasHeirs bool // as of the last round
+	askedAt    map[netip.Addr]time.Time
+	lastAt     time.Time
+	hasHeirs   bool // as of the last round
+	sparedPort uint16
+}
+
+// Spare names the port whose connections no hand-over may break.
+func (h *Host) Spare(port uint16) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.handOvers.sparedPort = port
+}
+
+func (h *Host) isSpared(addr netip.Addr) bool {
+	flows := h.flows()[addr]
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.ContainsFunc(flows, func(f flow) bool { return f.port == h.handOvers.sparedPort })
 }
 
 // CanHandOver reports whether this front-end answers at a floating address, and another would take it.
 func (h *Host) CanHandOver(addr netip.Addr) bool {
+	if h.isSpared(addr) {
+		return false
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	_, isRaised := h.raised[addr]
@@ -61,11 +82,20 @@ func (h *Host) unwanted(hasHeirs bool) []netip.Addr {
 	return slices.Collect(maps.Keys(h.handOvers.askedAt))
 }
 
+// mustStay reports whether an address that this session would give away has to wait for some connections to end.
+// It need not if front-ends have come or gone since the last hand-over.
+func (m *member) mustStay(addr netip.Addr) bool {
+	return m.declineSeen.After(m.ableSince) && m.host.isSpared(addr)
+}
+
 // plan returns who should hold each address.
 func (m *member) plan(p pool) []cluster.SessionID {
 	self := m.session.ID()
 	takers := slices.DeleteFunc(slices.Clone(m.able), func(id cluster.SessionID) bool { return declinesIn(p.enrolments[id]) })
-	candidates := slices.DeleteFunc(slices.Clone(takers), func(id cluster.SessionID) bool { return id == self || !m.lively[id] })
+	candidates := slices.DeleteFunc(slices.Clone(takers), func(id cluster.SessionID) bool { return id == self })
+	if lively := slices.DeleteFunc(slices.Clone(candidates), func(id cluster.SessionID) bool { return !m.lively[id] }); len(lively) > 0 {
+		candidates = lively // Otherwise one late heartbeat would call off a move that is under way.
+	}
 	// All must work out the same spread, or each might leave a dead holder's address to another.
 	if slices.ContainsFunc(m.able, func(id cluster.SessionID) bool { return isOfEarlierBuild(p.enrolments[id]) }) {
 		takers, candidates = nil, nil
@@ -75,6 +105,7 @@ func (m *member) plan(p pool) []cluster.SessionID {
 		return spread(p.claims, m.able)
 	}
 
+	m.declineSeen = time.Now()
 	isKept := func(c claim) bool { return declinesIn(p.enrolments[c.holder]) && slices.Contains(m.able, c.holder) }
 	others := spread(slices.DeleteFunc(slices.Clone(p.claims), isKept), takers)
 	shares := map[cluster.SessionID]int{}

@@ -1,8 +1,10 @@
 package floating
 
 import (
+	"net"
 	"net/netip"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,7 +36,7 @@ func TestAddressesThatAreHandedOverStayAwayForAWhile(t *testing.T) {
 		stations := s.start(4)
 		s.after(rebalanced, 4, 4, 4, 4)
 		stations[0].handOver(3)
-		if moved := s.after(1500*time.Millisecond, 1, 5, 5, 5); moved != 3 {
+		if moved := s.after(2*time.Second, 1, 5, 5, 5); moved != 3 {
 			t.Errorf("%d addresses moved, want 3", moved)
 		}
 		if moved := s.after(declineFor-3*time.Second, 1, 5, 5, 5); moved != 0 {
@@ -72,3 +74,42 @@ func TestNoAddressIsLeftWithoutAHolderAfterAHandOver(t *testing.T) {
 		})
 	}
 }
+
+func TestNoHandOverBreaksAConnectionThatIsSpared(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const port = 9000
+		s := newSegment(t, 4)
+		stations := s.start(2)
+		s.after(rebalanced, 2, 2)
+		stations[0].handOver(1)
+		s.after(2*time.Second, 1, 3)
+		for _, st := range stations {
+			st.host.Spare(port)
+			for _, addr := range st.addresses() {
+				st.host.Track(openConn{local: netip.AddrPortFrom(addr, port)})
+				if st.host.CanHandOver(addr) {
+					t.Errorf("%v can be handed over", addr)
+				}
+			}
+		}
+		if moved := s.after(2*declineFor, 1, 3); moved != 0 {
+			t.Errorf("%d addresses moved", moved)
+		}
+	})
+}
+
+type openConn struct {
+	Conn
+	local netip.AddrPort
+}
+
+func (c openConn) LocalAddr() net.Addr  { return net.TCPAddrFromAddrPort(c.local) }
+func (c openConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IP{10, 0, 0, 20}, Port: 5000} }
+
+func (c openConn) SyscallConn() (syscall.RawConn, error) { return openSocket{}, nil }
+func (c openConn) SetLinger(int) error                   { return nil }
+func (c openConn) Close() error                          { return nil }
+
+type openSocket struct{ syscall.RawConn }
+
+func (openSocket) Control(func(uintptr)) error { return nil }

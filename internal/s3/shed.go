@@ -11,8 +11,8 @@ import (
 )
 
 // A connection that is shed is closed after its next answer, so that DNS or a balancer chooses again.
-// But a client sends all the parts of a small checkpoint at once, and has no next request. So a part that
-// is less than half received is refused, if its client is sure to send it again. Nothing of it has taken effect.
+// But a client sends all the parts of a small checkpoint at once, and has no next request. So with Options.ShedsParts,
+// a part that is less than half received is refused. Nothing of it has taken effect.
 
 // largeBody is the size from which a body counts as a transfer.
 const largeBody = 256 << 10
@@ -73,7 +73,7 @@ func (r *request) beginTransfer(size int64) {
 		r.shed.Begin(nil)
 		return
 	}
-	if r.willBeSentAgain() {
+	if r.shedsParts && r.isFirstAttemptAtPart() {
 		ctx, cancel := context.WithCancel(r.ctx)
 		r.ctx = ctx
 		t.state.Store(refusable)
@@ -103,9 +103,9 @@ func (r *request) canGoElsewhere() bool {
 	return r.isBehindBalancer || slices.ContainsFunc(r.suffixes, isInDomain)
 }
 
-// willBeSentAgain picks the first attempt of an SDK at a part. An SDK has only a few attempts, so shedding takes
-// no more than one. And the body of a whole object may come from a stream that cannot be rewound.
-func (r *request) willBeSentAgain() bool {
+// isFirstAttemptAtPart picks the requests that may be refused. An SDK has only a few attempts, so shedding takes
+// no more than one. And the body of a whole object often comes from a stream that cannot be rewound.
+func (r *request) isFirstAttemptAtPart() bool {
 	isOnlyAttempt := strings.HasSuffix(strings.TrimSpace(r.header("Amz-Sdk-Request")), "max=1")
 	return r.operation.name == "UploadPart" && r.caller.Attempt.Number == 1 && !isOnlyAttempt
 }

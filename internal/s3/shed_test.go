@@ -2,6 +2,7 @@ package s3_test
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"net"
@@ -17,7 +18,7 @@ import (
 	"shoal/internal/shed/shedtest"
 )
 
-func TestSheddingRefusesOnlyAPartThatIsSureToBeSentAgain(t *testing.T) {
+func TestSheddingRefusesOnlyAFirstAttemptAtAPartAndOnlyIfAllowed(t *testing.T) {
 	r := newRig(t)
 	content := random(1 << 20)
 	client := r.aws(r.a)
@@ -26,6 +27,7 @@ func TestSheddingRefusesOnlyAPartThatIsSureToBeSentAgain(t *testing.T) {
 	type exchange struct {
 		name     string
 		isPart   bool
+		to       *frontend // nil means a
 		headers  []string
 		sent     int // of the body, before the front-end sheds
 		outcome  string
@@ -38,6 +40,7 @@ func TestSheddingRefusesOnlyAPartThatIsSureToBeSentAgain(t *testing.T) {
 	exchanges := []*exchange{
 		{name: "a first attempt", isPart: true, headers: []string{named, sdk, first}, sent: 100 << 10, outcome: "ServiceUnavailable", isClosed: true},
 		{name: "one with no body yet", isPart: true, headers: []string{named, sdk, first}, outcome: "ServiceUnavailable", isClosed: true},
+		{name: "one with the default options", to: r.b, isPart: true, headers: []string{named, sdk, first}, outcome: "200", isClosed: true},
 		{name: "a retry", isPart: true, headers: []string{named, sdk, "Amz-Sdk-Request: attempt=2; max=3"}, outcome: "200", isClosed: true},
 		{name: "the only attempt", isPart: true, headers: []string{named, sdk, "Amz-Sdk-Request: attempt=1; max=1"}, outcome: "200", isClosed: true},
 		{name: "a part from no SDK", isPart: true, headers: []string{named}, outcome: "200", isClosed: true},
@@ -49,20 +52,22 @@ func TestSheddingRefusesOnlyAPartThatIsSureToBeSentAgain(t *testing.T) {
 		if e.isPart {
 			target = fmt.Sprintf("/bucket/key?uploadId=%s&partNumber=%d", *upload.UploadId, i+1)
 		}
+		f := cmp.Or(e.to, r.a)
 		var text strings.Builder
-		r.request(r.a, "PUT", target, content, e.headers...).Write(&text)
+		r.request(f, "PUT", target, content, e.headers...).Write(&text)
 		cut := text.Len() - len(content) + e.sent
-		previous := r.a.conn.Load()
-		e.conn, e.rest = r.dial(r.a), text.String()[cut:]
+		previous := f.conn.Load()
+		e.conn, e.rest = r.dial(f), text.String()[cut:]
 		e.conn.SetDeadline(time.Now().Add(time.Minute))
 		io.WriteString(e.conn, text.String()[:cut])
-		for r.a.conn.Load() == previous {
+		for f.conn.Load() == previous {
 			time.Sleep(time.Millisecond)
 		}
-		e.server = r.a.conn.Load().(*flow.Conn)
+		e.server = f.conn.Load().(*flow.Conn)
 	}
 
 	shedtest.ShedAll(t, &r.a.shedder)
+	shedtest.ShedAll(t, &r.b.shedder)
 	for _, e := range exchanges {
 		for e.isClosed && !e.server.Shed.IsLeaving() {
 			time.Sleep(time.Millisecond)

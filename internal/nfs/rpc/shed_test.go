@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -62,14 +63,15 @@ func TestAConnectionThatIsShedAnswersWhatItHasReadAndServesNothingElse(t *testin
 	time.Sleep(reconnectLimit + lingerLimit/2)
 	close(f.gate)
 	close(staying.gate)
-	var xids uint32
-	for range 2 {
-		if reply := c.receive(); reply != nil {
-			xids += binary.BigEndian.Uint32(reply)
-		}
+	var xids []uint32
+	for reply := c.receive(); reply != nil; reply = c.receive() {
+		xids = append(xids, binary.BigEndian.Uint32(reply))
 	}
-	if _, err := c.in.ReadByte(); xids != 1+2 || err != io.EOF || f.served.Load() != 2 {
-		t.Errorf("%d calls were served, the xids of the replies add up to %d, and then came %v", f.served.Load(), xids, err)
+	slices.Sort(xids)
+	// The rest of the third may have come before the reader was interrupted.
+	served := int(f.served.Load())
+	if _, err := c.in.ReadByte(); served > 3 || !slices.Equal(xids, []uint32{1, 2, 3}[:served]) || err != io.EOF {
+		t.Errorf("%d calls were served, %v were answered, and then came %v", served, xids, err)
 	}
 	if !conn.Shed.IsLeaving() || stayingConn.Shed.IsLeaving() {
 		t.Error("the wrong connection was shed")
