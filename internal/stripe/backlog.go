@@ -33,19 +33,24 @@ const (
 	// lateMemory is how long a late strip counts against its enclosure.
 	lateMemory = 2 * time.Second
 
-	// The slack is maxSlack for an enclosure that is never skipped, and minSlack from slowSkipShare on.
+	// The slack is maxSlack for an enclosure that is not being skipped, and minSlack from slowSkipShare on.
 	// It is at most slackFactor times the median wait, and at least half of that wait.
 	minSlack      = 100 * time.Millisecond
 	maxSlack      = 600 * time.Millisecond
-	slowSkipShare = 0.3
-	slackFactor   = 4
+	slowSkipShare = 0.4
+	slackFactor   = 8
 	// An enclosure counts as being skipped from minSkipShare on.
-	minSkipShare = 0.1
+	minSkipShare = 0.2
 	// skipMemory is about how many stripes the share is taken over.
 	skipMemory = 8
 
 	// An idle enclosure's estimate falls by a second in every retryFactor.
 	retryFactor = 4
+
+	// A stripe is not written again until minOverdueTime after its median strip, or overdueFactor times as long
+	// as that took. While all links have queues, a second copy would be no quicker, and would lengthen them.
+	minOverdueTime = 450 * time.Millisecond
+	overdueFactor  = 4
 
 	// An enclosure is stuck if it has stored nothing for stuckTime, beyond stuckFactor times what it should have needed.
 	stuckTime   = 500 * time.Millisecond
@@ -81,8 +86,8 @@ type flight struct {
 	sent   time.Time
 	strips []sentStrip // in the order of the stripe's ops
 	stored int
-	// lateFrom is zero until the median strip has been stored.
-	lateFrom time.Time
+	// These are zero until the median strip has been stored.
+	lateFrom, overdueFrom time.Time
 }
 
 type sentStrip struct {
@@ -93,6 +98,8 @@ type sentStrip struct {
 }
 
 func (f *flight) isLate(now time.Time) bool { return !f.lateFrom.IsZero() && !now.Before(f.lateFrom) }
+
+func (f *flight) mayBeOverdue(now time.Time) bool { return f.isLate(now) && !now.Before(f.overdueFrom) }
 
 func (bs *backlogs) of(m *cluster.Map, st strip) *backlog {
 	return &bs.links[m.Drives[st.drive].Enclosure]
@@ -146,6 +153,7 @@ func (bs *backlogs) end(s *sentStrip, err error) (lateIn time.Duration) {
 	if f.stored == divideUp(len(f.strips), 2) {
 		lateIn = max(minLateness, took/2)
 		f.lateFrom = now.Add(lateIn)
+		f.overdueFrom = now.Add(max(minOverdueTime, overdueFactor*took))
 	}
 	return lateIn
 }
@@ -184,12 +192,12 @@ func (b *backlog) isStuck(now time.Time) bool {
 	}
 	oldest := b.strips[0]
 	patience := stuckTime + stuckFactor*time.Duration(b.secondsPerByte()*float64(oldest.joined)*float64(time.Second))
-	return oldest.flight.isLate(now) && now.Sub(oldest.flight.sent) >= patience && now.Sub(b.stored) >= patience
+	return oldest.flight.mayBeOverdue(now) && now.Sub(oldest.flight.sent) >= patience && now.Sub(b.stored) >= patience
 }
 
 // slack returns by how many seconds the enclosure's wait may exceed the median one.
 func (b *backlog) slack(median float64) float64 {
-	slowness := min(b.skipShare/slowSkipShare, 1)
+	slowness := min(max(b.skipShare-minSkipShare, 0)/(slowSkipShare-minSkipShare), 1)
 	slack := maxSlack.Seconds() - slowness*(maxSlack-minSlack).Seconds()
 	return max(min(slack, slackFactor*median), minSlack.Seconds(), median/2)
 }
