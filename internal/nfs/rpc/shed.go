@@ -10,12 +10,11 @@ import (
 
 // A connection that is shed reads no more, not even the rest of a call. It answers every call that it has read, and
 // then closes. So what its client sends again elsewhere has never been served, and nothing is left here to land later.
+// No time limit cuts that short, however slowly the client reads: libnfs never recovers from a break in mid-reply.
 //
 // A native mount has connections to all the front-ends, and takes a close for a failure. It is only advised to leave.
 
 const (
-	// shedLimit bounds the wait for those calls, and then for the client to take their answers over a slow link.
-	shedLimit = 30 * time.Second
 	// moveLimit is how long a connection waits for its address to move.
 	moveLimit = 5 * time.Second
 
@@ -61,7 +60,6 @@ func (e closingExit) Way() shed.Way {
 func (e closingExit) Leave() {
 	e.isShed.Store(true)
 	e.stopReading()
-	time.AfterFunc(shedLimit, func() { e.drop(ErrReconnect) })
 }
 
 // awaitMove comes before the close. With no balancer, that would only bring the client back with new calls.
