@@ -93,9 +93,6 @@ func (m *member) plan(p pool) []cluster.SessionID {
 	self := m.session.ID()
 	takers := slices.DeleteFunc(slices.Clone(m.able), func(id cluster.SessionID) bool { return declinesIn(p.enrolments[id]) })
 	candidates := slices.DeleteFunc(slices.Clone(takers), func(id cluster.SessionID) bool { return id == self })
-	if lively := slices.DeleteFunc(slices.Clone(candidates), func(id cluster.SessionID) bool { return !m.lively[id] }); len(lively) > 0 {
-		candidates = lively // Otherwise one late heartbeat would call off a move that is under way.
-	}
 	// All must work out the same spread, or each might leave a dead holder's address to another.
 	if slices.ContainsFunc(m.able, func(id cluster.SessionID) bool { return isOfEarlierBuild(p.enrolments[id]) }) {
 		takers, candidates = nil, nil
