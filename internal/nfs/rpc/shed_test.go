@@ -1,0 +1,107 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"io"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"shoal/internal/flow"
+	"shoal/internal/nfsclient"
+	"shoal/internal/shed"
+	"shoal/internal/shed/shedtest"
+)
+
+func listenToShed(t *testing.T, shedder *shed.Shedder) net.Listener {
+	tcp, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { tcp.Close() })
+	table := flow.NewTable(flow.ConnectionLimit())
+	table.Shedder = shedder
+	return table.Listen(tcp)
+}
+
+// startLargeCalls sends two large calls that wait for the gate, and half of a third.
+func startLargeCalls(t *testing.T, f *fixture, shedder *shed.Shedder) (client, *flow.Conn) {
+	l := listenToShed(t, shedder)
+	c := dial(t, l)
+	c.SetDeadline(time.Now().Add(time.Minute))
+	conn, _ := l.Accept()
+	go f.ServeConn(f.ctx, conn)
+
+	served := f.served.Load()
+	c.Write(largeCall(1))
+	c.Write(largeCall(2))
+	c.Write(largeCall(3)[:largeRequest/2])
+	for f.served.Load() < served+2 {
+		time.Sleep(time.Millisecond)
+	}
+	return c, conn.(*flow.Conn)
+}
+
+func largeCall(xid uint32) []byte {
+	return record(append(message(xid, procWait), make([]byte, largeRequest)...))
+}
+
+func TestAConnectionThatIsShedAnswersWhatItHasReadAndServesNothingElse(t *testing.T) {
+	f, staying := newFixture(t, 4*smallBudget), newFixture(t, 4*smallBudget)
+	f.ShedIf(func(*Credential) bool { return true }, true)
+	staying.ShedIf(func(*Credential) bool { return false }, true)
+	var shedder shed.Shedder
+	c, conn := startLargeCalls(t, f, &shedder)
+	_, stayingConn := startLargeCalls(t, staying, &shedder)
+	shedtest.ShedAll(t, &shedder)
+	<-f.connections()[0].reading.Done()
+
+	// The calls outlast the limit of an ordinary close, and the client goes on sending meanwhile.
+	c.Write(largeCall(3)[largeRequest/2:])
+	c.Write(record(echo(4, nil)))
+	time.Sleep(reconnectLimit + lingerLimit/2)
+	close(f.gate)
+	close(staying.gate)
+	var xids []uint32
+	for reply := c.receive(); reply != nil; reply = c.receive() {
+		xids = append(xids, binary.BigEndian.Uint32(reply))
+	}
+	slices.Sort(xids)
+	// The rest of the third may have come before the reader was interrupted.
+	served := int(f.served.Load())
+	if _, err := c.in.ReadByte(); served > 3 || !slices.Equal(xids, []uint32{1, 2, 3}[:served]) || err != io.EOF {
+		t.Errorf("%d calls were served, %v were answered, and then came %v", served, xids, err)
+	}
+	if !conn.Shed.IsLeaving() || stayingConn.Shed.IsLeaving() {
+		t.Error("the wrong connection was shed")
+	}
+}
+
+func TestANativeMountIsOnlyAdvisedToLeave(t *testing.T) {
+	f := newFixture(t, 4*smallBudget)
+	f.ShedIf(func(*Credential) bool { return true }, true)
+	var shedder shed.Shedder
+	l := listenToShed(t, &shedder)
+	mount, err := nfsclient.DialConn(t.Context(), l.Addr().String(), time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer mount.Close()
+	conn, _ := l.Accept()
+	go f.ServeConn(f.ctx, conn)
+	shedtest.ShedAll(t, &shedder)
+	go func() {
+		for len(f.connections()) == 0 || !f.connections()[0].owesAdvice.Load() {
+			time.Sleep(time.Millisecond)
+		}
+		close(f.gate)
+	}()
+
+	dated := words(1, typeCall, rpcVersion, testProgram, testVersion, procWait, authNone, 0, verifierDates, 0)
+	for i, call := range []*nfsclient.Call{{XID: 1, Message: append(dated, make([]byte, largeRequest)...)}, {XID: 2, Message: echo(2, nil)}} {
+		if err := mount.RoundTrip(t.Context(), call); err != nil || call.IsAdvisedToLeave != (i == 0) {
+			t.Errorf("call %d got %v, and advice: %t", call.XID, err, call.IsAdvisedToLeave)
+		}
+	}
+}
