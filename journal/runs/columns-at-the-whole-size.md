@@ -52,3 +52,7 @@ A sample's slowest 1% in those restores was 2.2 to 7.3 s. Deletes took 6.2 s ove
 and listing them still took 7.5 s over NFS and 10 to 14 s over S3, where it promised under 2. So the cures for long round trips help much less when delays follow the load.
 
 **What follows.** Move clients off slow front-ends. Then reads, which still wait for the slowest enclosure, for data and for pages alike.
+
+## With shedding
+
+**The questions.** Does a slow front-end's tail go when it [sheds its clients](../design/shedding.md), where the cause is a host that withholds the CPU? What do the mounts get? And does a second turn of 25d8cf4e agree with the first?
