@@ -80,14 +80,16 @@ type member struct {
 	pinging      pinging
 	namedContact contact               // in its record
 	namedEchoes  echoes                // likewise
+	namedDecline bool                  // likewise
 	cutOff       atomic.Pointer[error] // the last result of whyCutOff
 
-	tenures    map[netip.Addr]*tenure
-	seenTerms  map[cluster.SessionID]seenTerm
-	unfitSince map[cluster.SessionID]time.Time
-	able       []cluster.SessionID // the members that can hold addresses
-	ableSince  time.Time
-	lively     map[cluster.SessionID]bool // serving, and heard in the latest round of heartbeats
+	tenures     map[netip.Addr]*tenure
+	seenTerms   map[cluster.SessionID]seenTerm
+	unfitSince  map[cluster.SessionID]time.Time
+	able        []cluster.SessionID // the members that can hold addresses
+	ableSince   time.Time
+	declineSeen time.Time                  // when a member last declined addresses
+	lively      map[cluster.SessionID]bool // serving, and heard in the latest round of heartbeats
 }
 
 // A seenTerm is a member's record, and since when this session has seen it unchanged.
@@ -185,7 +187,7 @@ func (m *member) round(ctx context.Context) error {
 	failures = append(failures, m.dropMembers(ctx, p))
 	m.judge(p)
 	m.listen(p)
-	for i, heir := range spread(p.claims, m.able) {
+	for i, heir := range m.plan(p) {
 		c := p.claims[i]
 		if err := m.tend(ctx, c, heir, flows[c.addr]); err != errMoved && err != errDoubt {
 			failures = append(failures, err)
@@ -197,15 +199,16 @@ func (m *member) round(ctx context.Context) error {
 // beginTerm enrols this session afresh, if it is sound, and its term is over or its record is out of date.
 func (m *member) beginTerm(ctx context.Context) error {
 	now := time.Now()
-	contact, echoes := m.hearing.contact, m.pinging.echoes
-	isCurrent := m.host.isSoundSince(m.termBegan) && contact == m.namedContact && echoes == m.namedEchoes
+	contact, echoes, declines := m.hearing.contact, m.pinging.echoes, m.host.declines()
+	isCurrent := m.host.isSoundSince(m.termBegan) && contact == m.namedContact && echoes == m.namedEchoes && declines == m.namedDecline
 	if isCurrent || !m.host.isSoundSince(now) {
 		return nil
 	}
 	m.term++
-	err := put(ctx, m.db, memberKey(m.session.ID()), memberValue(m.term, contact, echoes))
+	err := put(ctx, m.db, memberKey(m.session.ID()), memberValue(m.term, contact, echoes, declines))
 	if err == nil {
 		m.termBegan, m.namedContact, m.namedEchoes = now, contact, echoes
+		m.namedDecline = declines
 	}
 	return err
 }
@@ -286,7 +289,8 @@ func (m *member) tend(ctx context.Context, c claim, heir cluster.SessionID, flow
 		m.tenures[c.addr] = t
 	}
 	// An heir that seems poor may be dead, and stripped by those who noticed first.
-	if heir != self && time.Since(m.ableSince) >= settleTime && (m.lively[heir] || heir != 0 && !t.lowered.IsZero()) {
+	isWanted := heir != self && time.Since(m.ableSince) >= settleTime && (m.lively[heir] || heir != 0 && !t.lowered.IsZero())
+	if isWanted && !m.mustStay(c.addr) {
 		return m.give(ctx, c, t, heir)
 	}
 	return m.hold(ctx, c, t, flows)

@@ -33,6 +33,7 @@ import (
 	"shoal/internal/fs"
 	"shoal/internal/project"
 	"shoal/internal/s3"
+	"shoal/internal/shed"
 	"shoal/internal/stripe"
 	"shoal/internal/txn"
 )
@@ -48,7 +49,7 @@ const (
 type rig struct {
 	*testing.T
 	cluster *clustertest.Cluster
-	a, b    *frontend // b speaks TLS
+	a, b    *frontend // b speaks TLS, and only a sheds parts
 	root    access.Key
 }
 
@@ -60,6 +61,7 @@ type frontend struct {
 	server  *httptest.Server
 	client  *http.Client // reaches this front-end, whatever the host
 	log     logBuffer
+	shedder shed.Shedder
 	// pause, if set, is called once, between reading a request and serving it.
 	pause atomic.Pointer[func()]
 	// conn is the flow.ClientConn of the latest request.
@@ -122,7 +124,7 @@ func newFrontend(t *testing.T, c *clustertest.Cluster, secure bool) *frontend {
 	f := &frontend{session: session, keys: access.Open(db, []byte("the cluster's key")), budget: flow.NewBudget(budget)}
 	f.fs = must(fs.Open(t.Context(), session, db, stripe.Open(session, db)))
 	scheduler := fair.NewScheduler(fair.Options{Processors: 64, IsBusy: func() bool { return false }, ShareOf: f.shareOf})
-	handler := s3.NewHandler(s3.Options{FS: f.fs, Keys: f.keys, Budget: f.budget, Scheduler: scheduler, Domains: []string{domain}, Logger: slog.New(slog.NewTextHandler(&f.log, nil))})
+	handler := s3.NewHandler(s3.Options{FS: f.fs, Keys: f.keys, Budget: f.budget, Scheduler: scheduler, Domains: []string{domain}, ShedsParts: !secure, Logger: slog.New(slog.NewTextHandler(&f.log, nil))})
 	f.server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		f.conn.Store(flow.ConnOf(r))
 		if pause := f.pause.Swap(nil); pause != nil {
@@ -130,7 +132,9 @@ func newFrontend(t *testing.T, c *clustertest.Cluster, secure bool) *frontend {
 		}
 		handler.ServeHTTP(w, r)
 	}))
-	f.server.Listener = flow.NewTable(flow.ConnectionLimit()).Listen(f.server.Listener.(*net.TCPListener))
+	table := flow.NewTable(flow.ConnectionLimit())
+	table.Shedder = &f.shedder
+	f.server.Listener = table.Listen(f.server.Listener.(*net.TCPListener))
 	flow.MeterHeaders(f.server.Config)
 	if secure {
 		f.server.StartTLS()
