@@ -45,11 +45,6 @@ A segment's record says whether it can have masks. So one without holes is rebui
 
 The third rule makes a rebuild wait until the segment is closed. Its owner closes it within a second of seeing the trouble, and within five if an upload has unpublished blocks there. A dead owner is evicted first.
 
-An attack on the first version found two bugs, both at that rule:
-
-- A repair read a stripe whose back-reference had not arrived, under the mask 0. The owner then acked it. Every strip looked rotten under live data, so the map doubted every drive. A flaw now counts only under the mask that it was read with.
-- A dead owner's segment was adopted by the loop that also cleans. With two drives gone it had no margin for eight minutes. The rebuild now adopts it itself.
-
 ## The choice
 
 A front-end knows only its own strips. **Equal links look very unequal to it.** On steady links with no skipping, the strips of one stripe took from 30 to 700 ms, and the last link was another each second.
@@ -70,7 +65,9 @@ These are single runs, with 8 front-ends and the mark ignored. *Holes* are for e
 
 **Writing overdue stripes again did the most harm.** A link at a quarter of its speed often stores nothing for one front-end in 0.4 s. The copies filled the quick links, whose queues made more stripes overdue.
 Now a link is stuck only if it has taken 0.5 s more than four times its own pace allows. And no stripe goes again until its last strips have taken four times as long again as its median one.
-Without that second condition, 32 front-ends wrote 100 to 150 stripes twice in one checkpoint.
+
+A stripe also went again if its front-end had nothing else to do, in order to shorten the tail. That was wrong, since the links are full of other front-ends' strips, and it has gone.
+With it, 32 front-ends wrote 80 to 170 stripes twice in one checkpoint, and 80 on one machine lost 14 and 30% of their rate.
 
 **A crowd needs two more rules.** In virtual time, 80 front-ends had three writers each. One strip from each was 1.3 s of work for a slow link. The links at 60% held every stripe for 0.3 s, while the quick ones were idle.
 
@@ -80,18 +77,56 @@ Without that second condition, 32 front-ends wrote 100 to 150 stripes twice in o
 | The slack is at most four times the median wait | 89% |
 | ...and an idle link's estimate falls four times as slowly | 91%; 89, 69, 93% in later runs |
 
-With 8 front-ends on shaped links, those two rules made no difference: 80, 74 and 78% without them.
+With 8 front-ends on shaped links, those two rules gained nothing: 80, 74 and 78% without them. They also raised steady links' holes to 5%, and to 11% with 32 front-ends, because one skip made a link suspect.
+Now that takes two, and the slack may be eight times the median wait. The 80 front-ends then got 76, 82, 91, 93 and 92%, and 98 to 100% of steady links with at most 1.3% of holes.
 
-FIGURES
+## What it gains
+
+    test/shaped/run.py --link 30 --ragged --seed 1 --ignore-mark --frontends 8 --drives 3 --drive-size 1GiB SHOAL -- --rounds 1 --writers 200 \
+        --size 3GiB --small-files 8 --sample-rate 100 --stream-rate 8MiB --files 500 --shards 4 --shard-size 16MiB --interval 1s
+
+Each figure is one run on 16 quiet cores. They were taken while stripes still went again for want of other work, which 1 to 10 did with 8 front-ends.
+
+| Links, with the mark ignored | Share | Holes | Samples' p99 while saving, s |
+|---|---|---|---|
+| Ragged, NFS, three seeds | 85, 82, 82% | 24% | 1.5, 0.4, 0.7 |
+| ...S3 | 77, 78, 78% | 24% | 0.9, 0.7, 0.6 |
+| ...25 mounts | 67, 67, 68% | 23% | 4.9, 4.8, 4.7 |
+| ...4 mounts, with earlier bounds | 48, 47, 43% | | 6.6, 6.3, 6.9 |
+| ...NFS, with the mark honoured | 83% | 23% | 0.1 |
+| ...16 front-ends; 32, with earlier bounds | 71%; 64% | 25%; 32% | 2.2; 6.9 |
+| ...links of 10 MB/s | 50% | 31% | 3.9 |
+| Steady; with the mark honoured | 89%; 91% | 1.3%; 0.7% | 0.3; 0.1 |
+| ...16 front-ends; 32 | 87%; 89% | 2.6%; 7.1% | 0.8; 2.9 |
+
+Ragged links were 90 to 100% busy until the last second. The rest goes to the parity of narrower stripes, to metadata, and to the small files at the end.
+Four mounts get only 63% of steady links. Each has 50 writers, whose small files go into one directory, and took the last 6 s of a ragged run. Without those it got 64%.
+
+**More front-ends make longer queues.** Each one's gate admits at least 16 MiB, which for 32 of them is a second of these links. Where the mark is ignored, samples wait behind that. With it honoured, their p99 was 0.6 s.
+With links of 10 MB/s no client sent a request again in that run. In four earlier ones, 0 to 3 did, during the save or the restore.
+
+## What it costs
+
+These have no shaping, and 32 cores. The two took turns.
+
+| MB/s of three checkpoints | With columns | Skipping nothing, with no stretch |
+|---|---|---|
+| 80 front-ends over 24 enclosures, 2,000 writers, 4 GiB | 1,724; 1,760; 1,983 | 1,780; 1,789; 1,761 |
+| ...the worst stall, s | 2.71; 3.12; 2.59 | 3.01; 2.79; 2.67 |
+| ...holes | 16%; 7%; 13% | none |
+| One stream | 635; 573 | 584; 682 |
+| 3 front-ends over 4 enclosures, which left no holes | 3,098; 3,080 | 2,383; 3,084 |
+
+Processes that are short of CPU look slow in turn, so there the holes buy nothing.
 
 ## What has gone
 
 Rests, and the segments that were set aside for them. So has the condition that the gate [stretch only behind a switch that honours the mark](when-to-stretch.md), since the slow links' backlog is now bounded. 25d8cf4e has the code of both.
 
-- **Stragglers stay,** as the deep gate: without the stretch, ragged links gave 58% against 81%. They now go by the same lateness as the choice. With the feature off, or no room for holes, the gate does not stretch.
+- **Stragglers stay,** as the deep gate: without the stretch, ragged links gave 58% against 81%, though that run also wrote 91 stripes twice. With 32 front-ends it gains nothing. They now go by the same lateness as the choice. With the feature off, or no room for holes, the gate does not stretch.
 - **[Steering round a slow drive](slow-drives.md) stays.** Three copies in the buffer cannot skip one, nor can upkeep's stripes, and reads need to know what to decode around.
 - **Evening out needs nothing.** A hole lies in a zone that the segment has taken, so all enclosures fill alike. Rests left zones free, which had to be filled later.
-- **LOG11 stays.** It is about the map's witnesses, and three enclosures have no column to spare.
+- **LOG11 stays,** while LOG12 and LOG23 ended with [the calmer judge](slow-enclosures.md). LOG11 is about the map's witnesses, and three enclosures have no column to spare.
 
 ## Space
 
@@ -115,9 +150,11 @@ Not tried with masks were power cuts that lose unsynced writes, growing, and nat
 
 ## Restores
 
-They are not cured. RESTORES
+They are not cured. Ragged links give 41, 26 and 33%, where 25d8cf4e got 20, 19 and 16%. That gain is the calmer judge's.
 
 Reading the quickest k of k+2 would leave out the slowest links, but only for a reader that wants the whole stripe. A read of 1 MiB lies on about four strips, and decoding one of those fetches twenty.
 With 15% to spare, under 1% of the bytes could be decoded. So the readers of one stripe must share it, which needs them to come through one front-end at one time, and a cache of hundreds of megabytes. That was not built.
+
+Decoding single reads would gain nothing on ragged links, since going round one slow link needs another. It would help where only one enclosure is slow, but 15% more fetched takes only a fifth of its load away.
 
 A wrong guess was that the turns of long reads are the limit. Letting a turn lapse after 60 ms, and not 500, gave 38, 25 and 34%: no change. Every reader soon has all its requests waiting at a slow link.
