@@ -1,0 +1,62 @@
+# Shedding clients
+
+*2027-01-10. In force, with the forcible part off.* A front-end that is far behind its fellows sends clients to them. `internal/shed` has the verdict, and each protocol's `shed.go` its way out.
+[Another tester's trial](shedding-on-trial.md) decided what is on by default.
+
+## The problem
+
+Once [stripes went round slow enclosures](columns.md), 90% of the writers on 128 machines ended within 10 to 12 s, and the last after 13.5 to 26 s. The review of 25d8cf4e found that those were always the clients of one to three
+front-ends whose hosts withheld 44 to 69% of the CPU, while 77 stood idle. A writer sends about 25 MB in those 10 s, on one or a few connections. So the verdict has about a second.
+
+## The verdict
+
+| What to compare | Verdict |
+|---|---|
+| The time that requests take | It comes when they end: after 5 s for a part |
+| Requests or bytes in progress | Behind a slow link most wait in the client, and the front-end looks idle |
+| Stops of the process, as for [a starved front-end](slow-enclosures.md#a-starved-front-end) | It sees neither a slow link nor a crowd |
+| **Connections with a large transfer, and the bytes a second that move** | Chosen, and the only one built. A connection counts from the head of its request, wherever the rest is |
+
+The two numbers take four bytes of each heartbeat, and no message. A front-end's share is all the busy connections, divided in proportion to the rates. One that keeps nobody waiting counts with the full ones' mean rate,
+so that the last front-ends of a checkpoint shed to the idle ones. It sheds down to its share when it has 1.4 times that, and is 1.4 times slower than the median fellow. So at most half shed while all are busy.
+
+- **Reports are up to a second old.** At the start of a checkpoint each front-end would find all the others idle. So it must also have been behind when their reports were made.
+- **Thrashing is bounded.** A front-end sheds at most three times its busy connections in about a minute. A host whose connections come straight back rests for 2 s, then 16, and so on up to an hour.
+- **Slow clients look like a slow front-end.** Nothing here tells them apart. Those bounds are all that limits the harm.
+
+## The ways out
+
+| Client | Way | Why nothing lands late, or twice |
+|---|---|---|
+| NFS behind a balancer | Stop reading, answer all that was read, close | What is sent again was never served. Linux's last answers are [kept](kept-answers.md) all the same |
+| S3 | `Connection: close` | Nothing is sent again |
+| Native mount | One reply's verifier advises it to leave | Nothing is sent again |
+| S3 parts, forcibly | 503 for an SDK's first attempt, while under half has come | One atomic step decides between refusing and reading on |
+| Floating address, forcibly | Answer what was read, for up to 3 s, and give the address away | [As any move](floating-addresses.md). Its return after a minute is an ordinary one, and drains nothing |
+
+NFS connections are not closed without `--behind-balancer`, nor S3 ones without that or a domain: their clients could only come back. A giver of addresses says in its record as a member that it declines more.
+The heartbeat would not do for that, since the heir may read it too late, and even the shares at once.
+
+**The starved front-end's rule stays.** Shedding moves only large transfers, and not every client. That rule also takes away lookups, upkeep and `/healthz`.
+
+## What went wrong on the way
+
+- **A slow front-end first kept its share, and at least two connections.** Those ended last: after 21 s, where nearly all others had ended after 12. Links were 12 and 3 MB/s. A front-end that moves under half of what a busy fellow does now keeps none for 10 s.
+  In the model that took a checkpoint on floating addresses from 1.30 to 1.08 times the limit, and changed the others by under 3%.
+- **At the start of a restore all rates are near zero, and differ by chance.** Healthy front-ends shed most of their clients. A usual connection must now move 512 KiB while one is behind.
+- **I believed that an SDK's numbered first attempt is sure to be repeated.** It is not, if retries are off or the body cannot be rewound. And moves of addresses hang libnfs. Hence the flag.
+- With three clusters on six crowded cores, the first version shed 353 times among 180 connections. A run on floating addresses failed there after a minute of resets. In the next, front-ends dropped their addresses for late heartbeats. The failure was not traced.
+- An heir was first chosen only among those heard in the last round. One late heartbeat then gave another two addresses, and cost a further move.
+
+## Figures
+
+`go test ./internal/shed -v` has a model of 16 front-ends with 25 writers each, in virtual time. Three at a quarter speed give 1.13 to 1.16 times what the sum allows, and nine times the clients 1.18 to 1.23. Equal ones shed nobody.
+
+FIGURES
+
+## What is left
+
+- **Downloads.** One that has begun stays, so a restore over S3 still waits for a slow front-end. Over NFS, the reads that it has taken must be answered first.
+- **A frozen front-end** sheds nothing. Mounts and floating addresses leave it as before, and a mount repeats no call that is merely overdue.
+- **Uploads under overload** still share a front-end until all end late. A client whose time-out is shorter than the checkpoint sends some again.
+- A writer that is shed goes to any front-end, and perhaps to another slow one.
