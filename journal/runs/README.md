@@ -38,4 +38,4 @@ Measurements and audits, each of the build that it names. [Performance](../../do
 | [price-of-the-fixes-of-613619b0](price-of-the-fixes-of-613619b0.md) | 613619b0 and its fixes take turns on the main job at 80 front-ends |
 | [last-testers-and-audit](last-testers-and-audit.md) | Six more testers' finds and leads, and every run of the audit after the last fix |
 | [where-the-time-goes-at-25d8cf4e](where-the-time-goes-at-25d8cf4e.md) | On 128 machines the stall is 2 to 7 times a bare relay's, and the machines mostly wait for the slowest |
-| [columns-at-the-whole-size](columns-at-the-whole-size.md) | The stall falls to 1.6 to 2.5 times the limit, and the tail is one slow front-end |
+| [columns-at-the-whole-size](columns-at-the-whole-size.md) | The stall falls from over 5 times the limit to about 2. The tail is a slow front-end, and with shedding a slow client |

@@ -56,3 +56,52 @@ and listing them still took 7.5 s over NFS and 10 to 14 s over S3, where it prom
 ## With shedding
 
 **The questions.** Does a slow front-end's tail go when it [sheds its clients](../design/shedding.md), where the cause is a host that withholds the CPU? What do the mounts get? And does a second turn of 25d8cf4e agree with the first?
+
+**The answer.** Shedding moved the tail from slow front-ends to slow client machines, which are outside Shoal. The stall was 1.8 and 2.2 times the limit in the two runs that gave a table, and **up to about 4 times in one that did not.**
+The mounts were slow.
+
+These were 128 other machines, with another processor. In the first turn, half of the front-ends and of the clients had over a fifth of the CPU time that they wanted withheld, and the worst client 77%.
+The new build was e52bb400, less three lines on floating addresses. Its front-ends had `--behind-balancer`, without which nobody is shed over NFS, and not `--shed-forcibly`.
+**The benchmark stands in for the balancer, and flatters it:** a client that is shed reconnects at once, and always to another front-end. The rows are in the order in which they ran, and each is one save.
+
+| Save | Stall, s | Limit | Of it | Writers: half, 90%, last | Front-ends | Why the last were last |
+|---|---|---|---|---|---|---|
+| Shedding, NFS | 32.6; 25.8; 21.1 | | 2.6 to 4.0, by the next row's limit | | | Unknown: see below |
+| ...again, on that cluster | 17.9 | 8.2 | 2.2 | 9.9, 11.3, 16.8 | 14.0, 15.2, 16.8 | Two client machines, with 37% and 62% withheld |
+| f1b793ad, which does not shed | 24.2 | 8.8 | 2.8 | 10.2, 11.2, 23.7 | 12.0, 13.6, 23.7 | Two front-ends: 58% each |
+| Shedding, S3 | 14.3 | 8.1 | 1.8 | 10.4, 11.3, 14.0 | 11.6, 12.5, 14.0 | Waiting for four enclosures |
+| ...192 mounts with write-behind | 53.9 | | 6.6, by the last row's limit | | | Unknown |
+| 25d8cf4e, NFS | 42.7 | 8.2 | 5.2 | 17.1, 20.1, 41.6 | 19.7, 20.8, 41.6 | Two front-ends: 61% each |
+
+**Two jobs passed the deadlines that I had set,** 5 minutes for three rounds and 170 s for the mounts' one. A job that fails prints no table, so their causes are lost. The first left a healthy cluster.
+Many of its slow requests had lain for seconds in the front-ends' sockets. Slow client machines would explain it, since they set the pace of the next run, but **shedding itself is not ruled out:**
+3,719 connections were shed in those three rounds, and 645 came straight back. The mounts have no control either. The review's took 34.5 s, on other machines.
+
+| Up to the 90%, in the two saves with a table | Computing | Kernel, sending | Tunnels and other | On disk | Idle | Withheld |
+|---|---|---|---|---|---|---|
+| Enclosures | 5% | 14-15% | 21-22% | 5% | 42% | 11-13% |
+| Front-ends | 6-8% | 6% | 21-22% | 0 | 56% | 8-10% |
+| Clients | 3-5% | 7-9% | 21-22% | 0 | 55-57% | 9-13% |
+
+| In saves | 25d8cf4e, NFS | f1b793ad, NFS | Shedding, NFS | Shedding, S3 |
+|---|---|---|---|---|
+| Requests waited for | the drives 53%, admission 46% | data 52%, metadata 24%, admission 19% | data 54%, metadata 24%, admission 19% | admission 41%, data 38%, metadata 19% |
+| A transfer, s: typical; slowest 1% | 2.1; 7.2 | 1.2; 3.3 | 1.2; 3.2 | 5.5; 10.8 |
+| A sample, ms | 70; 717 | 62; 692 | 90; **3,211** | 112; 1,557 |
+| Requests sent again, in the job | 105 | 1 | 1,363, with those that were shed | 56 |
+
+| Restore | Took, s | Limit | Readers: half, 90%, last | Why the last were last |
+|---|---|---|---|---|
+| 25d8cf4e, NFS | 26.2 | 8.3 | 14.8, 18.1, 25.0 | A slow client machine, and slow front-ends |
+| f1b793ad, NFS | 19.8 | 7.6 | 7.0, 10.2, 19.5 | The same |
+| Shedding, NFS | 25.4 | 7.8 | 6.9, 9.6, 25.0 | Two slow client machines |
+| Shedding, S3 | 28.4 | 7.0 | 8.2, 10.8, 28.1 | One of those |
+
+Holes were 8% of the bytes in the first three rounds, with the wider bounds that steady links had called for.
+
+## What stands in the way
+
+- **The tail.** Nine writers in ten end within 1.4 times the limit. What follows is a slow client machine, or a slow front-end wherever clients cannot be shed. The limit lets a slow machine do less, and a rank cannot.
+- **The body.** Stripes of 22+2 with holes send more parity than the relay, and a fifth to a quarter of the waiting is for metadata, whose three copies must all answer.
+- **Reads** wait for the slowest enclosure: one caused 33 to 83% of the waits for a last answer. And the samples' p99 in a save was worse with shedding, for a reason that is not known.
+- **The mounts,** which nothing here has changed.
