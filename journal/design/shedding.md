@@ -52,7 +52,31 @@ The heartbeat would not do for that, since the heir may read it too late, and ev
 
 `go test ./internal/shed -v` has a model of 16 front-ends with 25 writers each, in virtual time. Three at a quarter speed give 1.13 to 1.16 times what the sum allows, and nine times the clients 1.18 to 1.23. Equal ones shed nobody.
 
-FIGURES
+Real processes had 16 front-ends with links of 60 MB/s, and 12 enclosures. The slow three had 15 MB/s. **Each figure is one run,** with up to four clusters at once on 32 cores. "Before" is f6cea032, which also lacks some later work.
+
+    test/shaped/run.py --enclosures 12 --drive-size 4GiB --frontend-link 60 --slow-frontends 3 --slow-frontend-link 15 --frontend-flag=--behind-balancer bin/shoal \
+        -- --table --size 6GiB --writers 256 --small-files 2 --rounds 1 --readers 0 --interval 1s --timeout 60s
+
+The links allow 9.4 s with the slow three, and 8.1 s without. `--skew .792` gives nine times the clients. S3 and floating addresses had `--shed-forcibly`.
+
+| Save, s | Before: 90%, last | After | Of what the links allow | Shed | Restore: before, after |
+|---|---|---|---|---|---|
+| Three slow, NFS | 38.5, 44.2 | 12.0, 12.7 | 1.36 | 313 | 37.9, 28.8 |
+| ...S3 | the run outlasted 110 s | 11.6, 12.3 | 1.32 | 389 | -, 44.9 |
+| ...four floating addresses each | the same | 11.3, 12.9 | 1.38 | 99 | -, 11.1 |
+| ...128 mounts | 13.4, 19.4 | 12.2, 13.8 | 1.50 | 405 | 17.3, 17.4 |
+| Nine times the clients, NFS | 37.3, 40.1 | 11.8, 14.1 | 1.75 | 271 | 11.1, 8.9 |
+| ...S3 | 32.1, 35.4 | 12.3, 14.0 | 1.74 | 916 | 9.9, 10.1 |
+| ...NFS, with nowhere else to go | 31.5, 34.6 | 31.3, 34.9 | | 415 | 10.4, 10.6 |
+| Equal, NFS | 20.4, 21.9 | 10.3, 11.0 | 1.38 | 20 | 8.3, 8.0 |
+| ...S3 | 12.9, 13.5 | 12.6, 13.0 | 1.62 | 207 | 8.4, 8.6 |
+| ...128 mounts | 10.4, 11.7 | 11.1, 12.0 | 1.50 | 190 | **9.1, 11.5** |
+
+The aim was 1.25, and no row meets it, the equal ones included. The last writer is within 1.2 times the 90% in every row that could shed. The equal row's 21.9 s is no gain of shedding: it was the machine's first run, and probably paid for touching its memory.
+The mounts' slower restore may be a real cost, and was not repeated. Clients with nowhere to go sent 6% more bytes. The benchmark's clients [leave more readily than real ones](shedding-on-trial.md#what-remains).
+
+**boto3 1.43** saved 25 MiB from each of 54 clients by `upload_fileobj`, through destination NAT by nftables. One of six links of 32 MB/s was held to 8, which allows 11.2 s.
+The last ended after 50.5 s before, and after 14.5 s with `--shed-forcibly`: 34 answers were 503, and no upload failed. Half were read back, and were right. Limits of CPU were not timed.
 
 ## What is left
 
