@@ -384,6 +384,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [ROOM7](room7-stall-frees-open-files.md) | A stall of 4 s freed removed files that were open |
 | [LOG4](log4-history-forks.md) | A cluster went on from old copies, and took their newer fellows back |
 | [LOG1](log1-store-that-is-never-sent.md) | Linux 6.1's NFS client never sends a store into a mapping. No server can prevent it |
+| [LOSTWRITE1](lostwrite1-two-drives-lose-one-write.md) | If two drives silently lose the same write, a page goes back. It is open |
 | [LIMIT11](limit11-page-may-go-back.md) | With three drives at fault, a page can go back |
 | [LIMIT16](limit16-old-drive-called-clean.md) | `fsck` called a drive that was rolled back clean |
 | [LOG25](log25-lost-drives-called-beyond-repair.md) | Data on lost drives was called "damaged beyond repair" |
@@ -416,6 +417,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [SIZE9](size9-metadata-full-too-early.md) | Metadata was declared full when 60 to 70% of it was in use |
 | [SKIFF1](skiff1-two-pauses-of-a-machine.md) | After two pauses of a front-end's virtual machine, a held PUT overwrote a newer one |
 | [SKIFF5](skiff5-sleeper-counts-an-old-map-up.md) | A front-end that had slept since the old copies were taken still counted the old map up |
+| [SLEEPER1](sleeper1-lost-history-comes-back.md) | A front-end that had slept through a restore wrote the lost history's map over the new one |
 | [SLOW1](slow1-deletes-of-absent-keys-queue.md) | A repeated DeleteObjects went one key at a time |
 | [SLOW2](slow2-deferred-key-of-a-batch.md) | `shoal bench` gave up on a key that was only deferred |
 | [SLOW3](slow3-fault-tests-on-a-starved-machine.md) | Two things that the fault tests asserted, and Shoal does not promise |
