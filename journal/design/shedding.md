@@ -84,3 +84,4 @@ The last ended after 50.5 s before, and after 14.5 s with `--shed-forcibly`: 34 
 - **A frozen front-end** sheds nothing. Mounts and floating addresses leave it as before, and a mount repeats no call that is merely overdue.
 - **Uploads under overload** still share a front-end until all end late. A client whose time-out is shorter than the checkpoint sends some again.
 - A writer that is shed goes to any front-end, and perhaps to another slow one.
+- Small calls on an NFS connection that is shed wait until its large ones have been answered. The runs above had no readers, so that was not measured here.
