@@ -23,6 +23,10 @@ const (
 	beatInterval = 500 * time.Millisecond
 	// A writer that is shed sends lostBytes again.
 	lostBytes = 1 << 20
+
+	// evenedOut bounds a stall, against what the sum of the front-ends allows. With no shedding it is over 3.
+	// The order of maps picks who is shed, and the worst of 450 checkpoints was 1.25.
+	evenedOut = 1.4
 )
 
 // A world has front-ends that divide their speed evenly among their writers.
@@ -232,14 +236,14 @@ func TestSlowFrontendsDoNotSetTheStall(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.slowThree()
 		w.addWriters(evenly, 0)
-		w.wantStall(t, 1.25)
+		w.wantStall(t, evenedOut)
 	})
 }
 
 func TestACrowdedFrontendDoesNotSetTheStall(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.addWriters(func(frontend int) int { return 9 + 72/(frontend+1) - 72/frontends }, 0)
-		w.wantStall(t, 1.25)
+		w.wantStall(t, evenedOut)
 	})
 }
 
@@ -335,7 +339,7 @@ func TestSlowFrontendsHandOverAddresses(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.slowThree()
 		w.addWriters(func(int) int { return 24 }, 4)
-		w.wantStall(t, 1.25)
+		w.wantStall(t, evenedOut)
 	})
 }
 

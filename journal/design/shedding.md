@@ -50,7 +50,7 @@ The heartbeat would not do for that, since the heir may read it too late, and ev
 
 ## Figures
 
-`go test ./internal/shed -v` has a model of 16 front-ends with 25 writers each, in virtual time. Three at a quarter speed give 1.13 to 1.16 times what the sum allows, and nine times the clients 1.18 to 1.23. Equal ones shed nobody.
+`go test ./internal/shed -v` has a model of 16 front-ends with 25 writers each, in virtual time. Three at a quarter speed give 1.13 to 1.16 times what the sum allows, and nine times the clients 1.18 to 1.23. The worst of 450 checkpoints were 1.21 and 1.25, so the tests allow 1.4. Equal ones shed nobody.
 
 Real processes had 16 front-ends with links of 60 MB/s, and 12 enclosures. The slow three had 15 MB/s. **Each figure is one run,** with up to four clusters at once on 32 cores. "Before" is f6cea032, which also lacks some later work.
 
