@@ -86,6 +86,7 @@ Now that takes two, and the slack may be eight times the median wait. The 80 fro
         --size 3GiB --small-files 8 --sample-rate 100 --stream-rate 8MiB --files 500 --shards 4 --shard-size 16MiB --interval 1s
 
 Each figure is one run on 16 quiet cores. They were taken while stripes still went again for want of other work, which 1 to 10 did with 8 front-ends.
+Without that, the first row was 70, 77 and 77% on seven busy cores, where such runs had given 69 to 82%.
 
 | Links, with the mark ignored | Share | Holes | Samples' p99 while saving, s |
 |---|---|---|---|
@@ -118,6 +119,20 @@ These have no shaping, and 32 cores. The two took turns.
 | 3 front-ends over 4 enclosures, which left no holes | 3,098; 3,080 | 2,383; 3,084 |
 
 Processes that are short of CPU look slow in turn, so there the holes buy nothing.
+
+## One fault
+
+Four front-ends saved 640 MiB three times over 24 enclosures, on seven busy cores. The fault struck 0.3 s into the third. Each is one run, with [hung drives going silent](hung-drives.md), and no client sent a request again.
+
+| Fault | The two stalls before, s | With it |
+|---|---|---|
+| A server is killed; frozen | 1.12, 1.15; 0.99, 0.96 | 0.87; 0.98 |
+| An enclosure is killed | 0.98, 1.26 | 1.84 |
+| ...frozen | 1.16, 1.48 | 2.19 |
+| Two drives are lost | 0.93, 1.18 | 1.62 |
+| A drive hangs | 1.39, 1.16 | 1.55 |
+
+A frozen enclosure still stops all acks for a second, probably because metadata and claims wait for it until the map has it as silent.
 
 ## What has gone
 
