@@ -61,7 +61,7 @@ and listing them still took 7.5 s over NFS and 10 to 14 s over S3, where it prom
 The mounts were slow.
 
 These were 128 other machines, with another processor. In the first turn, half of the front-ends and of the clients had over a fifth of the CPU time that they wanted withheld, and the worst client 77%.
-The new build was e52bb400, less three lines on floating addresses. Its front-ends had `--behind-balancer`, without which nobody is shed over NFS, and not `--shed-forcibly`.
+The new build was e52bb400, less three lines on floating addresses. It still wrote stripes again for want of other work, which it did 25 times in the first job. Its front-ends had `--behind-balancer`, without which nobody is shed over NFS, and not `--shed-forcibly`.
 **The benchmark stands in for the balancer, and flatters it:** a client that is shed reconnects at once, and always to another front-end. The rows are in the order in which they ran, and each is one save.
 
 | Save | Stall, s | Limit | Of it | Writers: half, 90%, last | Front-ends | Why the last were last |
@@ -103,5 +103,5 @@ Holes were 8% of the bytes in the first three rounds, with the wider bounds that
 
 - **The tail.** Nine writers in ten end within 1.4 times the limit. What follows is a slow client machine, or a slow front-end wherever clients cannot be shed. The limit lets a slow machine do less, and a rank cannot.
 - **The body.** Stripes of 22+2 with holes send more parity than the relay, and a fifth to a quarter of the waiting is for metadata, whose three copies must all answer.
-- **Reads** wait for the slowest enclosure: one caused 33 to 83% of the waits for a last answer. And the samples' p99 in a save was worse with shedding, for a reason that is not known.
+- **Reads** wait for the slowest enclosure: one caused 33 to 83% of the waits for a last answer. And the samples' p99 in a save was worse with shedding, perhaps because a connection that is shed reads no small call until its large ones are answered.
 - **The mounts,** which nothing here has changed.
