@@ -105,3 +105,9 @@ Holes were 8% of the bytes in the first three rounds, with the wider bounds that
 - **The body.** Stripes of 22+2 with holes send more parity than the relay, and a fifth to a quarter of the waiting is for metadata, whose three copies must all answer.
 - **Reads** wait for the slowest enclosure: one caused 33 to 83% of the waits for a last answer. And the samples' p99 in a save was worse with shedding, perhaps because a connection that is shed reads no small call until its large ones are answered.
 - **The mounts,** which nothing here has changed.
+
+## On 32 cores: no answer
+
+7aae2721 and 25d8cf4e took turns three times at `scripts/crowd.sh --rows cycle --protocols 'nfs s3 mount'`, with 80 front-ends. I allowed each run 190 s, which was too little.
+25d8cf4e ended twice, after 168 and 181 s. **The new build never did,** and a run that is cut off printed nothing. It is known to take about 7 s longer to start such a cluster, and the script starts more than one.
+So a loss on one machine, above all through mounts, is not ruled out. That comparison should be run first, with a longer limit.
