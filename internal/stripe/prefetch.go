@@ -54,6 +54,6 @@ func (p *Prefetch) Deliver(ref Ref, into []byte) bool {
 	if len(p.deliver(into, nil)) > 0 {
 		return false
 	}
-	readBytes.Add(float64(len(into)))
+	p.store.noteServed(len(into))
 	return true
 }
