@@ -25,8 +25,9 @@ const (
 	// Those that will pay for themselves may borrow up to maxDebtBytes.
 	maxDebtBytes = 4 << 20
 
-	// A read that pays for itself is decoded if its own strips would take cheapGain times as long as the quickest.
-	cheapGain = 1.25
+	// A read that pays for itself is decoded if its own strips would take unevenFactor times as long as the median
+	// one. It need gain nothing itself: of three slow enclosures it must wait for one, but it spares the other two.
+	unevenFactor = 1.5
 	// One that does not must gain dearGain times, and minDearGain. A long one leaves half of the savings to samples.
 	dearGain    = 4
 	minDearGain = 50 * time.Millisecond
@@ -70,8 +71,8 @@ type detour struct {
 	from stripSet
 	// extraBytes is how much more it fetches than the spans' own blocks.
 	extraBytes int
-	// These estimate the seconds that the read takes this way, and from its own strips.
-	wait, directWait float64
+	// These estimate the seconds that the read takes this way, and from its own strips, and that the median strip takes.
+	wait, directWait, medianWait float64
 }
 
 // bestDetour returns the one over the quickest strips.
@@ -102,6 +103,7 @@ func (l *readLoad) bestDetour(m *cluster.Map, c columns, spans []span, slow stri
 		d.from &^= 1 << strip
 	}
 	d.wait = waits[quickestFirst[c.dataStrips()-1]]
+	d.medianWait = waits[quickestFirst[len(quickestFirst)/2]]
 	return d
 }
 
@@ -113,7 +115,7 @@ func (l *readLoad) chooseDetour(m *cluster.Map, c columns, spans []span, slow st
 		return d, false // A drive is down, and readAround will ask whether the strip has moved.
 	}
 	if float64(d.extraBytes) <= spareShare*float64(bytes) {
-		return d, d.directWait > cheapGain*d.wait && l.spend(d.extraBytes, -maxDebtBytes)
+		return d, d.from != c.data() && d.directWait > unevenFactor*d.medianWait && l.spend(d.extraBytes, -maxDebtBytes)
 	}
 	if d.directWait >= slowDriveWait.Seconds() {
 		return d, false // readHedged goes round such a drive, whatever that costs.
