@@ -86,12 +86,12 @@ func (t *maintainer) rebalance(ctx context.Context, m *cluster.Map) (busy bool, 
 	}
 	// movable returns a strip on the fullest drive that can give one.
 	movable := func(seg *segment) int {
-		if seg.state != closed || seg.liveGuess() == 0 || !seg.knownTo(m) || len(seg.places()) > len(seg.strips) {
+		if !seg.isMovable(m) {
 			return -1
 		}
 		for _, from := range over {
 			i := slices.IndexFunc(seg.strips, func(st strip) bool { return st.drive == from })
-			if i >= 0 && slices.ContainsFunc(under, func(to cluster.DriveID) bool { return seg.fits(m, i, to) }) {
+			if i >= 0 && slices.ContainsFunc(under, func(to cluster.DriveID) bool { return seg.staysApart(m, i, to) }) {
 				return i
 			}
 		}
@@ -114,10 +114,7 @@ func (t *maintainer) rebalance(ctx context.Context, m *cluster.Map) (busy bool, 
 		}
 		t.foreground.Yielding(ctx, rebalanceRest, func() {
 			t.attempt(ctx, "rebalance", func(ctx context.Context) error {
-				if _, err := t.rehome(ctx, m, seg, i, func(d cluster.DriveID) bool { return slices.Contains(under, d) }); err != nil {
-					return err
-				}
-				return t.mend(ctx, seg.id, false)
+				return t.relocate(ctx, m, seg, i, func(d cluster.DriveID) bool { return slices.Contains(under, d) })
 			}, seg.id)
 		})
 	}
