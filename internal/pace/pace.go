@@ -35,6 +35,12 @@ func (f *Foreground) Begin() { f.begun.Add(1) }
 // End goes with Begin.
 func (f *Foreground) End() { f.ended.Add(1) }
 
+// Waiting returns how many clients wait now.
+func (f *Foreground) Waiting() int {
+	ended := f.ended.Load()
+	return int(f.begun.Load() - ended)
+}
+
 // A Mark is a moment in the life of a Foreground.
 type Mark uint64
 
