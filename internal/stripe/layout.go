@@ -29,7 +29,7 @@ const (
 	// Enclosures are uneven while stripes skip minUnevenSkips of them on average. The holes then cost more than the padding.
 	minUnevenSkips = 1
 	// That average is taken over about unevenMemory bytes. It outlasts a lull, so that the next checkpoint begins by it.
-	unevenMemory = 32 << 20
+	unevenMemory = 16 << 20
 )
 
 // noteSkips takes a batch into the average.

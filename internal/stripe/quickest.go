@@ -56,13 +56,9 @@ func (l *readLoad) earn(served int) {
 	}
 }
 
-// spend takes some bytes from the savings, if that leaves enough.
-func (l *readLoad) spend(bytes, leaving int) bool {
-	if l.spareBytes.Add(-int64(bytes)) >= int64(leaving) {
-		return true
-	}
-	l.spareBytes.Add(int64(bytes))
-	return false
+// affords reports whether spending so many bytes would leave enough. Reads that ask together may overdraw a little.
+func (l *readLoad) affords(bytes, leaving int) bool {
+	return l.spareBytes.Load()-int64(bytes) >= int64(leaving)
 }
 
 // A detour is a way to read some spans without their slowest strips.
@@ -109,13 +105,16 @@ func (l *readLoad) bestDetour(m *cluster.Map, c columns, spans []span, slow stri
 
 // chooseDetour returns one for a read of so many bytes, if that gains enough and can be afforded.
 func (l *readLoad) chooseDetour(m *cluster.Map, c columns, spans []span, slow stripSet, bytes int) (_ detour, ok bool) {
+	if c.seg.tier() != bulk {
+		return detour{}, false
+	}
 	isSample := bytes < maxSample
 	d := l.bestDetour(m, c, spans, slow, isSample)
 	if math.IsInf(d.directWait, 1) {
 		return d, false // A drive is down, and readAround will ask whether the strip has moved.
 	}
 	if float64(d.extraBytes) <= spareShare*float64(bytes) {
-		return d, d.from != c.data() && d.directWait > unevenFactor*d.medianWait && l.spend(d.extraBytes, -maxDebtBytes)
+		return d, d.from != c.data() && d.directWait > unevenFactor*d.medianWait && l.affords(d.extraBytes, -maxDebtBytes)
 	}
 	if d.directWait >= slowDriveWait.Seconds() {
 		return d, false // readHedged goes round such a drive, whatever that costs.
@@ -124,21 +123,22 @@ func (l *readLoad) chooseDetour(m *cluster.Map, c columns, spans []span, slow st
 		return d, false
 	}
 	if isSample {
-		return d, l.spend(d.extraBytes, 0)
+		return d, l.affords(d.extraBytes, 0)
 	}
-	return d, l.spend(d.extraBytes, maxSpareBytes/2)
+	return d, l.affords(d.extraBytes, maxSpareBytes/2)
 }
 
 // readQuickest reports whether it has filled into by a detour. The slow strips are those that lag.go would avoid.
 func (s *Store) readQuickest(ctx context.Context, c columns, spans []span, slow stripSet, into []byte) (isDone bool, err error) {
 	m := s.session.Map()
-	if c.seg.tier() != bulk || !c.seg.knownTo(m) {
+	if !c.seg.knownTo(m) {
 		return false, nil
 	}
 	d, ok := s.reads.chooseDetour(m, c, spans, slow, len(into))
 	if !ok {
 		return false, nil
 	}
+	s.reads.spareBytes.Add(-int64(d.extraBytes))
 	detours.Inc()
 	detourBytes.Add(float64(d.extraBytes))
 	g, free, err := s.gridForRead(ctx, m, d.band, len(into))
