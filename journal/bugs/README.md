@@ -620,7 +620,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [SEXTANT3](sextant3-slow-put-refused-at-its-end.md) | Under a limit of bandwidth, a large PUT was refused at its end, and so was every retry. Part of it is open |
 | [SOCKET2](socket2-limit-fails-a-mounts-saves.md) | A low limit of bandwidth can make a native mount's saves fail with EIO. It is open |
 | [SEXTANT4](sextant4-damage-that-only-fsck-has-seen.md) | With three drives at fault, what `fsck` has just named as damaged can still be completed or cloned |
-| [LIMIT18](limit18-enclosures-socket-is-taken.md) | A local user can keep an enclosure from starting. It is open |
+| [LIMIT18](limit18-enclosures-socket-is-taken.md) | A local user can keep an enclosure from starting |
 | [LOG15](log15-new-connection-is-not-prompted.md) | A very new connection is not prompted when its floating address moves. It is open |
 | [LOG18](log18-two-keys-hold-a-share.md) | Two access keys can hold a part of a front-end's memory. It is open |
 | [LOG19](log19-locks-through-many-front-ends.md) | A client of very many front-ends can use up the room for locks. It is open |
