@@ -78,9 +78,10 @@ func TestADriveThatWasRolledBackByOneUpdateIsCleanOnlyOnceItHasCaughtUp(t *testi
 		if hasUpdate() {
 			w.Fatal("the drive has caught up before the check")
 		}
-		report, err := s.Fsck(w.Context(), false)
-		if w.Must(err); report.Verdict != fsck.Degraded && !hasUpdate() {
-			w.Errorf("with an old drive, the verdict is %s", report.Verdict)
+		// The rest of a check reads most leaves, and would hide what the audit leaves behind on other pages.
+		_, bad, err := s.DB.Cells().Audit(w.Context(), page)
+		if w.Must(err); bad == 0 && !hasUpdate() {
+			w.Error("the audit has passed an old copy")
 		}
 	})
 }

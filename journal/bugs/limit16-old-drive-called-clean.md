@@ -18,4 +18,7 @@ The review of 25d8cf4e proposed a new verdict, "unverified". But that would foll
 
 **Fix.** The audit finishes such an update, as any reader of the page would. So "clean" is true when it is said. If the copy has no room, it counts as bad.
 
-**Test.** `TestADriveThatWasRolledBackByOneUpdateIsCleanOnlyOnceItHasCaughtUp`. The marked test had demanded "degraded". This one accepts "clean" only if the drive's own bytes hold the update.
+**Test.** `TestADriveThatWasRolledBackByOneUpdateIsCleanOnlyOnceItHasCaughtUp`. The marked test had demanded "degraded". This one lets the audit pass a page only if the drive's own bytes hold the update.
+
+**The bug was smaller than it seemed.** A first version of that test ran the whole check, and passed without the fix: the check of the namespace reads the leaf, and so had always mended it.
+Only the pages that no later stage reads can have stayed behind.
