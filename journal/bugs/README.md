@@ -623,7 +623,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [LIMIT18](limit18-enclosures-socket-is-taken.md) | A local user can keep an enclosure from starting |
 | [LOG15](log15-new-connection-is-not-prompted.md) | A very new connection is not prompted when its floating address moves. It is open |
 | [LOG18](log18-two-keys-hold-a-share.md) | Two access keys can hold a part of a front-end's memory. It is open |
-| [LOG19](log19-locks-through-many-front-ends.md) | A client of very many front-ends can use up the room for locks. It is open |
+| [LOG19](log19-locks-through-many-front-ends.md) | A client of very many front-ends can use up the room for locks |
 | [LOG22](log22-files-held-now-and-then.md) | Removed files that are held only now and then escape a quota. It is open |
 | [LOG23](log23-healthy-enclosures-are-avoided.md) | On starved hosts, healthy enclosures could be avoided |
 | [LOG34](log34-recovery-from-older-drives.md) | A cluster that is recovered from drives older than its upgrade forgets its features. It is open |
