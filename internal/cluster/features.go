@@ -37,6 +37,10 @@ const HungDrives Feature = "hung-drives"
 // newFeatures says when it is off. See journal/design/columns.md, which has what it gains.
 const Columns Feature = "columns"
 
+// SnapshotMarkers has every marker of an S3 listing name its snapshot. An earlier build would take that for a part of the key.
+// newFeatures says when it is off. See journal/bugs/pub1-missing-snapshot-lists-as-empty.md.
+const SnapshotMarkers Feature = "snapshot-markers"
+
 // newFeatures lists those that this build can do without, the oldest first. Add each at the end.
 //
 // An upgraded cluster has them off, so that its nodes can go back to the last release. Each one's comment
@@ -47,6 +51,7 @@ var newFeatures = []Feature{
 	SnapshotAncestors,
 	HungDrives,
 	Columns,
+	SnapshotMarkers,
 }
 
 // knownFeatures only grows, so its length is all that a session need tell the others.
