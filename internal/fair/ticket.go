@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"shoal/internal/flow"
 	"shoal/internal/project"
 )
 
@@ -21,6 +22,9 @@ type Ticket struct {
 	scheduler *Scheduler
 	request   Request
 	jobName   string
+	// guessed is the project that it was first taken for, and limit is what that had then.
+	guessed project.ID
+	limit   flow.Limit
 
 	// The scheduler's mutex guards the rest.
 	job      *job // nil once it has ended
@@ -40,8 +44,9 @@ func (s *Scheduler) Queue(r Request) *Ticket {
 	now := time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.enqueue(t, s.guesses.guess(r.Clues), now)
-	t.jobName = t.job.name
+	t.guessed = s.guesses.guess(r.Clues)
+	s.enqueue(t, t.guessed, now)
+	t.jobName, t.limit = t.job.name, t.job.limit(s.frontends, now)
 	return t
 }
 
@@ -51,6 +56,20 @@ func (t *Ticket) Job() string {
 		return ""
 	}
 	return t.jobName
+}
+
+// Limit says how the request's memory must be counted. in is its project, or 0 while that is unknown.
+func (t *Ticket) Limit(in project.ID) flow.Limit {
+	if t == nil {
+		return flow.Limit{}
+	}
+	if in == 0 || in == t.guessed {
+		return t.limit
+	}
+	s, now := t.scheduler, time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.find(jobID{project: in}, now).limit(s.frontends, now)
 }
 
 // Wait returns once the request may go on. It fails only if ctx ends.

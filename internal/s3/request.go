@@ -42,6 +42,7 @@ type request struct {
 	subresource  string
 	operation    *operation
 	paid         price
+	account      flow.Account // to which it was paid
 
 	signature sigv4.Signature
 	// verifiedSecret is empty until the signature has been verified.

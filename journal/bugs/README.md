@@ -614,15 +614,15 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [LIMIT28](limit28-zeros-before-linux-6-6.md) | Before Linux 6.6, a plain read of a growing file could find zeros |
 | [LIMIT31](limit31-cached-size.md) | An append's position, and an asynchronous read's end of file, can be a second old. It is open |
 | [RUDDER6](rudder6-damaged-paths-unnamed.md) | `fsck` leaves some damaged paths unnamed. It is open |
-| [SEXTANT1](sextant1-limit-stops-other-downloads.md) | One project's limit of bandwidth stops other projects' S3 downloads. It is open |
+| [SEXTANT1](sextant1-limit-stops-other-downloads.md) | One project's limit of bandwidth stops other projects' S3 downloads |
 | [SEXTANT2](sextant2-wrong-projects-queue.md) | On one mount, a project with no limit can run at the pace of another project's limit. It is open |
-| [SEXTANT5](sextant5-waiting-calls-fill-memory.md) | Thousands of a limited project's small NFS calls slow every other client of their front-end. It is open |
+| [SEXTANT5](sextant5-waiting-calls-fill-memory.md) | Thousands of a limited project's small NFS calls slow every other client of their front-end |
 | [SEXTANT3](sextant3-slow-put-refused-at-its-end.md) | Under a limit of bandwidth, a large PUT was refused at its end, and so was every retry. Part of it is open |
 | [SOCKET2](socket2-limit-fails-a-mounts-saves.md) | A low limit of bandwidth can make a native mount's saves fail with EIO. It is open |
 | [SEXTANT4](sextant4-damage-that-only-fsck-has-seen.md) | With three drives at fault, what `fsck` has just named as damaged can still be completed or cloned |
 | [LIMIT18](limit18-enclosures-socket-is-taken.md) | A local user can keep an enclosure from starting |
 | [LOG15](log15-new-connection-is-not-prompted.md) | A very new connection is not prompted when its floating address moves. It is open |
-| [LOG18](log18-two-keys-hold-a-share.md) | Two access keys can hold a part of a front-end's memory. It is open |
+| [LOG18](log18-two-keys-hold-a-share.md) | Two access keys can hold a part of a front-end's memory |
 | [LOG19](log19-locks-through-many-front-ends.md) | A client of very many front-ends can use up the room for locks |
 | [LOG22](log22-files-held-now-and-then.md) | Removed files that are held only now and then escape a quota. It is open |
 | [LOG23](log23-healthy-enclosures-are-avoided.md) | On starved hosts, healthy enclosures could be avoided |

@@ -38,7 +38,7 @@ func (c *conn) admitInTurn(ticket *fair.Ticket, requestRoom, replyRoom int) (s *
 		err = ticket.Wait(c.reading)
 	}
 	if err == nil {
-		s, err = c.admit(requestRoom, replyRoom)
+		s, err = c.admit(c.memory.Under(ticket.Limit(0)), requestRoom, replyRoom)
 	}
 	if err != nil {
 		ticket.Cancel()

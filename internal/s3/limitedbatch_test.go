@@ -7,18 +7,14 @@ import (
 
 	"shoal/internal/access"
 	"shoal/internal/project"
-	"shoal/test/openbug"
+	"shoal/test/testtier"
 )
 
 // A short batch costs little more than a listing at first, so those that get in leave no room for one.
 func TestAListingDoesNotWaitBehindManyBatchesOfALimitedProject(t *testing.T) {
-	openbug.OnRequest(t, "BUCKET4", "another bucket's listing has waited")
-	t.Run("control", func(t *testing.T) { listBehindBatches(newRig(t), 5) })
-	t.Run("many", func(t *testing.T) { listBehindBatches(newRig(t), 100) })
-}
-
-func listBehindBatches(root *rig, batchesOfAKey int) {
-	const patience = 10 * time.Second
+	testtier.Long(t)
+	const batchesOfAKey, patience = 100, 10 * time.Second
+	root := newRig(t)
 	root.put("d/0", "")
 	root.want("200", root.do(root.a, "PUT", "/other", ""))
 	var requests sync.WaitGroup

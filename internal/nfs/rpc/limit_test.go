@@ -11,7 +11,6 @@ import (
 	"shoal/internal/fair"
 	"shoal/internal/flow"
 	"shoal/internal/project"
-	"shoal/test/openbug"
 )
 
 type hostConn struct {
@@ -29,7 +28,6 @@ func (f *fixture) connectFrom(host byte) client {
 }
 
 func TestSmallCallsThatWaitForALimitLeaveMemoryForOthers(t *testing.T) {
-	openbug.OnRequest(t, "SEXTANT5", `a call in a project with no limit has had no answer`)
 	const limited = 1
 	scheduler := fair.NewScheduler(fair.Options{
 		Processors: 64,
