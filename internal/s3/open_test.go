@@ -43,15 +43,3 @@ func TestNoTagIsAddedAtTheQuota(t *testing.T) {
 	const tags = "<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>"
 	r.want("QuotaExceeded", r.do(r.a, "PUT", "/bucket/k?tagging", tags))
 }
-
-func TestAPutMayWaitLongForItsFirstTurn(t *testing.T) {
-	openbug.OnRequest(t, "SEXTANT3", `got SlowDown, want 200`)
-	r := newRig(t)
-	r.put("large", random(64<<10))
-	lift := r.limit(bucket, oneByteASecond)
-	r.exhaust(r, "/bucket/large")
-	put := r.sendAside("PUT", "/bucket/k", "content")
-	time.Sleep(116 * time.Second)
-	lift()
-	r.want("200", put())
-}

@@ -52,6 +52,8 @@ type request struct {
 	// lookedAtAttempt is when checkAttempt last looked, or else when the request began.
 	lookedAtAttempt time.Time
 
+	lookout *lookout // until an upload has its body
+
 	hasRun    bool // it was let in, and its operation was begun
 	responded bool
 	failure   string // the error code, if any
