@@ -166,3 +166,17 @@ func TestADownloadDoesNotWaitForAnotherProjectsLimit(t *testing.T) {
 		t.Error("it has waited until the other project's limit was lifted")
 	}
 }
+
+// The key's last GET in the bucket was in the limited project, and the front-end has not seen the other directory.
+func TestAGetInANewDirectoryDoesNotWaitForAnotherProjectsLimit(t *testing.T) {
+	r := newRig(t)
+	r.put("limited/large", random(64<<10))
+	r.want("200", r.do(r.b, "PUT", "/bucket/free/k", "content"))
+	lift := r.limit("bucket/limited", oneByteASecond)
+	r.exhaust(r, "/bucket/limited/large")
+	patience := time.AfterFunc(20*time.Second, lift)
+	r.want("200", r.do(r.a, "GET", "/bucket/free/k", ""))
+	if !patience.Stop() {
+		t.Error("it has waited until the other project's limit was lifted")
+	}
+}
