@@ -606,7 +606,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [LEAD1](lead1-append-after-a-short-one.md) | An append that followed a short one got EIO. It came with the fix of LIMIT9 |
 | [SOCKET3](socket3-large-appends-tear-each-other.md) | With no fault, large appends from several native mounts tore each other, and got EIO. It was a gap in the fix of LIMIT9 |
 | [FENDER1](fender1-appends-stay-with-a-slow-front-end.md) | Appends never left a slow front-end. It came with the fix of SOCKET3 |
-| [FENDER2](fender2-limit-tears-large-appends.md) | Under a limit of bandwidth, large appends from several native mounts tear each other. It is open |
+| [FENDER2](fender2-limit-tears-large-appends.md) | Under a limit of bandwidth, large appends from several native mounts tear each other |
 | [FENDER3](fender3-hot-journal-is-left-out.md) | A restore left out a hot journal of SQLite, and succeeded |
 | [WINCH2](winch2-sound-clones-are-named.md) | fsck names some sound clones of a damaged file. It is open |
 | [LEAD2](lead2-path-that-cannot-be-checked.md) | With `dir-cache`, a path that could not be checked was trusted. It was a gap in the fix of WEEK2 |
@@ -615,7 +615,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [LIMIT31](limit31-cached-size.md) | An append's position, and an asynchronous read's end of file, can be a second old. It is open |
 | [RUDDER6](rudder6-damaged-paths-unnamed.md) | `fsck` leaves some damaged paths unnamed. It is open |
 | [SEXTANT1](sextant1-limit-stops-other-downloads.md) | One project's limit of bandwidth stops other projects' S3 downloads |
-| [SEXTANT2](sextant2-wrong-projects-queue.md) | On one mount, a project with no limit can run at the pace of another project's limit. It is open |
+| [SEXTANT2](sextant2-wrong-projects-queue.md) | On one mount, a project with no limit can run at the pace of another project's limit |
 | [SEXTANT5](sextant5-waiting-calls-fill-memory.md) | Thousands of a limited project's small NFS calls slow every other client of their front-end |
 | [SEXTANT3](sextant3-slow-put-refused-at-its-end.md) | Under a limit of bandwidth, a large PUT was refused at its end, and so was every retry. Part of it is open |
 | [SOCKET2](socket2-limit-fails-a-mounts-saves.md) | A low limit of bandwidth can make a native mount's saves fail with EIO. It is open |
