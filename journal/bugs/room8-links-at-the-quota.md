@@ -12,4 +12,5 @@
 
 **Test.** `TestNoLinkIsMadeAtTheQuota` in `test/projects`.
 
-**What is left.** Links whose names look hidden, and S3's tags, still pass. `internal/s3`: `NoTagIsAddedAtTheQuota` is marked.
+**Later.** Links with hidden names are checked like any others. A change of S3's tags that makes them longer is refused at the quota: `NoTagIsAddedAtTheQuota` in `internal/s3`.
+Below the quota, both count towards [the project's part of the metadata](../design/metadata-quotas.md).
