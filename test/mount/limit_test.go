@@ -12,7 +12,7 @@ import (
 	"shoal/test/openbug"
 )
 
-var lowLimits = flag.Bool("low-limits", false, "run the tests that wait for a low limit of bandwidth")
+var lowLimits = flag.Bool("low-limits", false, "run the test that waits for a low limit of bandwidth")
 
 func requireLowLimits(t *testing.T) {
 	if !*lowLimits {
