@@ -36,8 +36,6 @@ const (
 	Reconnects Way = iota
 	// WithAddress is for one that will only ever call this address. It is asked to leave when the address is about to move.
 	WithAddress
-	// Chooses is for one that picks a front-end for each transfer. It has left once its connection is idle, and may come back.
-	Chooses
 )
 
 // Open is for each new connection, from a host to a local address. There is nothing to close. It returns nil if s is nil.
@@ -79,9 +77,6 @@ func (c *Conn) End() {
 	defer s.mu.Unlock()
 	c.transfers--
 	if c.transfers == 0 {
-		if c.leavesBy(Chooses) {
-			c.isLeaving.Store(false)
-		}
 		delete(s.busy, c)
 		c.exit = nil
 	}

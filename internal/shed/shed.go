@@ -183,16 +183,14 @@ func (s *Shedder) shed(surplus, limit int) (asked int) {
 		switch {
 		case c.isLeaving.Load():
 			surplus--
-		case c.leavesBy(Chooses) || c.leavesBy(Reconnects) && !s.hosts.isResting(c.host):
+		case c.leavesBy(Reconnects) && !s.hosts.isResting(c.host):
 			candidates = append(candidates, candidate{c, c.exit.Cost()})
 		}
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.cost, b.cost) })
 	asked = max(min(surplus, limit, len(candidates)), 0)
 	for _, c := range candidates[:asked] {
-		if c.leavesBy(Reconnects) {
-			s.hosts.noteLeaving(c.host)
-		}
+		s.hosts.noteLeaving(c.host)
 		c.leave()
 	}
 	return asked

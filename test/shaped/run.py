@@ -16,12 +16,13 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 from collections.abc import Callable
 
 import network
 import nodes
 
-FAULT_DELAY = 0.3  # seconds into the last checkpoint
+FROZEN_SECONDS = 20
 THROTTLED_MB_PER_S = 2.5
 PARITY_STRIPS, WIDEST_STRIPE = 2, 24
 
@@ -53,7 +54,8 @@ def parse_options():
     option("--slow-frontend-cpu", type=float, default=0, help="the share of every 100 ms for which they may run")
     option("--floating", type=int, default=0, help="floating addresses for each front-end; every client keeps to one")
     option("--ignore-mark", action="store_true", help="give the switch no priority class")
-    option("--fault", choices=["throttled-server", "frozen-server"], help="strikes during the last checkpoint")
+    option("--fault", choices=["throttled-server", "frozen-server", "frozen-frontend"], help="strikes during the last checkpoint")
+    option("--fault-delay", type=float, default=0.3, help="seconds into that checkpoint")
     for role in "frontend", "enclosure", "load":
         option(f"--{role}-cores", help="as for taskset")
     option("--table", action="store_true", help="run bare relays too, and print where the time went on standard error")
@@ -135,7 +137,12 @@ def start_disturbing(options: argparse.Namespace, cluster: nodes.Cluster, enclos
 
 def strike(options, cluster, enclosures):
     server = cluster.file["enclosures"][-1]["servers"][0]
-    if options.fault == "frozen-server":
+    if options.fault == "frozen-frontend":
+        pid = cluster.file["frontends"][-1]["pid"]
+        os.kill(pid, signal.SIGSTOP)
+        time.sleep(FROZEN_SECONDS)
+        os.kill(pid, signal.SIGCONT)
+    elif options.fault == "frozen-server":
         os.kill(server["pid"], signal.SIGSTOP)
     else:
         enclosures[-1].limit(THROTTLED_MB_PER_S, not options.ignore_mark, tcp_port=server["addr"].split(":")[1])
@@ -224,7 +231,7 @@ def main():
     with tempfile.TemporaryDirectory(prefix="shoal-shaped.", dir=options.dir) as directory, contextlib.ExitStack() as cleanup:
         cluster, enclosures = start_cluster(options, directory, cleanup)
         start_disturbing(options, cluster, enclosures)
-        fault = threading.Timer(FAULT_DELAY, strike, (options, cluster, enclosures))
+        fault = threading.Timer(options.fault_delay, strike, (options, cluster, enclosures))
         result = train(options, cluster, enclosures, fault.start if options.fault else lambda: None)
         figures = figures_of(options, cluster, result)
         print(json.dumps(figures))

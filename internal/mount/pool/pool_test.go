@@ -1,6 +1,7 @@
 package pool_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -235,4 +236,63 @@ func TestUpkeepDoesNotQueueBehindOtherCalls(t *testing.T) {
 	if used.OfHold == 0 || used.OfHold == used.OfGetAttr {
 		t.Errorf("the calls came on these connections: %+v", used)
 	}
+}
+
+func writeBulk(ctx context.Context, p *pool.Pool, affinity pool.Affinity) error {
+	_, err := p.Client(nfsclient.Cred{}, affinity).Write(ctx, p.Root(), 0, make([]byte, 64<<10), nfsclient.FileSync)
+	return err
+}
+
+func TestAShortWriteDoesNotQueueBehindBulk(t *testing.T) {
+	t.Parallel()
+	c := pooltest.New(t, 1)
+	p := c.Open()
+	if err := errors.Join(writeBulk(t.Context(), p, 0), write(t.Context(), p, 0)); err != nil {
+		t.Fatal(err)
+	}
+	if writes := c.Writes(); writes[0].Connection == writes[1].Connection {
+		t.Error("they came on one connection")
+	}
+}
+
+// The front-end answers pings all the while, so it is not given up.
+func TestAnOverdueWriteGoesElsewhereWithItsXIDAndOnlyAfterAWait(t *testing.T) {
+	t.Parallel()
+	for name, clock := range map[string]func() time.Time{"dated": time.Now, "undated": nil} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := pooltest.NewWithClock(t, 2, clock)
+			p := c.Open()
+			for _, f := range c.Frontends() {
+				f.Delay(time.Hour)
+			}
+			done := make(chan error, 1)
+			go func() { done <- writeBulk(t.Context(), p, 0) }()
+			pooltest.Await(t, "the write arrives", func() bool { return len(c.Writes()) > 0 })
+			first := c.Writes()[0]
+			for _, f := range c.Frontends() {
+				f.Delay(0)
+			}
+			other, err := p.PickForWrite(t.Context(), 0, 1<<20, mustPick(t, p, 0))
+			pooltest.Await(t, "it is answered", func() bool {
+				other.Client(nfsclient.Cred{}).Write(t.Context(), p.Root(), 0, make([]byte, 64<<10), nfsclient.FileSync)
+				return len(done) > 0 || err != nil
+			})
+			if err := cmp.Or(err, <-done); err != nil {
+				t.Fatal(err)
+			}
+			copies := slices.DeleteFunc(c.Writes(), func(w pooltest.Write) bool { return w.XID != first.XID })
+			if len(copies) < 2 || copies[1].Frontend == first.Frontend || copies[1].Arrived.Sub(first.Arrived) < txn.Patience {
+				t.Errorf("the copies were %+v", copies)
+			}
+		})
+	}
+}
+
+func mustPick(t *testing.T, p *pool.Pool, affinity pool.Affinity) *pool.Link {
+	link, err := p.Pick(t.Context(), affinity)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return link
 }

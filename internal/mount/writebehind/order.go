@@ -1,7 +1,10 @@
 package writebehind
 
 import (
+	"cmp"
+	"errors"
 	"slices"
+	"time"
 
 	"shoal/internal/mount/pool"
 	"shoal/internal/nfsclient"
@@ -49,7 +52,7 @@ func (f *File) sendWaiting() {
 			}
 			continue
 		}
-		earlier := blockEndingAt(f.blocks[:i], b.offset)
+		earlier := cmp.Or(blockEndingAt(f.blocks[:i], b.offset), f.latecomerBelow(b, f.blocks[i+1:]))
 		isStream := earlier != nil && earlier.isWhole() && b.isWhole()
 		switch {
 		case earlier == nil && slices.ContainsFunc(f.blocks[:i], b.liesBeyond):
@@ -60,7 +63,7 @@ func (f *File) sendWaiting() {
 			b.isEarly = true
 			f.startSending(b, earlier.sentOn)
 		case isStream && earlier.link == nil: // It has yet to be answered.
-		case isStream && earlier.link.TakesNewCalls():
+		case isStream && earlier.link.WritePace() != pool.Behind:
 			f.startSending(b, earlier.link)
 		default:
 			f.hurried = true
@@ -70,8 +73,11 @@ func (f *File) sendWaiting() {
 
 func (f *File) mayGoEarly(earlier, b *block) bool {
 	areUnstable := earlier.how == nfsclient.Unstable && b.how == nfsclient.Unstable
-	isOnItsWay := earlier.sentOn != nil && earlier.sentOn.TakesNewCalls()
-	return f.isStreaming && f.sending < maxSending && areUnstable && isOnItsWay
+	if !f.isStreaming || f.sending >= maxSending || !areUnstable || earlier.sentOn == nil {
+		return false
+	}
+	// Blocks that queue gain nothing by going early, and the file could not leave before they were answered.
+	return earlier.sentOn.WritePace() == pool.Prompt
 }
 
 // noteInSocket is for a copy that no later one can overtake on its link.
@@ -87,6 +93,16 @@ func (f *File) noteInSocket(b *block, link *pool.Link) {
 // liesBeyond reports whether a block would leave a hole in place of an earlier one that has been accepted.
 func (b *block) liesBeyond(earlier *block) bool {
 	return earlier.extends && b.mayMakeHole() && b.offset >= earlier.end()
+}
+
+// latecomerBelow returns the one of the later blocks that b continues as a stream, or nil. Threads that share a file
+// fill it only roughly in order. Without this, each block that came too soon would wait for a COMMIT of all below it.
+func (f *File) latecomerBelow(b *block, later []*block) *block {
+	isOfStream := func(b *block) bool { return b.kind == plain && !b.isAppend && b.isWhole() && b != f.filling }
+	if below := blockEndingAt(later, b.offset); below != nil && isOfStream(below) && isOfStream(b) {
+		return below
+	}
+	return nil
 }
 
 func blockEndingAt(blocks []*block, offset int64) *block {
@@ -134,6 +150,9 @@ func (f *File) startSending(b *block, only *pool.Link) {
 		b.sentOn = nil
 		f.isStreaming = err == nil && result.Committed == nfsclient.Unstable
 		switch {
+		case errors.Is(err, pool.ErrOverdue):
+			// An unstable copy that lost its race with the first would be dropped, and all that had followed it too.
+			f.enqueue(b, nfsclient.FileSync)
 		case mustResend(err):
 			f.enqueue(b, how)
 		case err != nil || b.kind == mappedPages || result.Committed == nfsclient.FileSync:
@@ -143,6 +162,7 @@ func (f *File) startSending(b *block, only *pool.Link) {
 		default:
 			b.link = link
 			b.verifier = result.Verifier
+			b.answeredAt = time.Now()
 			f.unstable = append(f.unstable, b)
 			f.sendWaiting()
 		}

@@ -104,3 +104,36 @@ func TestNoBlockLandsBeyondOneThatWasRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestBlocksThatComeOutOfOrderAreSentAsOneStream(t *testing.T) {
+	t.Parallel()
+	cluster := pooltest.New(t, 1)
+	s, frontend := newSceneIn(t, cluster), cluster.Frontends()[0]
+	s.turn <- struct{}{} // so that the blocks can be made under one lock
+	s.mu.Lock()
+	s.model = make([]byte, 6*memory.MaxBuffer)
+	s.random.Read(s.model)
+	for _, mib := range []int{0, 2, 1, 5, 4, 3} {
+		offset := mib * memory.MaxBuffer
+		if err := s.add(t.Context(), input{cred: &s.cred, offset: int64(offset), data: s.model[offset:][:memory.MaxBuffer]}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.timer.Stop()
+	s.endTurn()
+	s.flushAndFindNoHole()
+	if commits := frontend.Commits(); commits > 2 { // A busy machine may bring one about by the blocks' age.
+		t.Errorf("they took %d COMMITs", commits)
+	}
+}
+
+func TestBlocksThatWereLostWithTheirFrontendGoAgainAsAStream(t *testing.T) {
+	s, frontend := newStream(t, 2)
+	frontend.Kill()
+	s.write(len(s.model), 2*memory.MaxBuffer-1)
+	s.flushAndFindNoHole()
+	first := s.cluster.Writes()[0]
+	if again := s.cluster.Writes()[1]; again.XID != first.XID || again.IsStable {
+		t.Errorf("%+v was followed by %+v", first, again)
+	}
+}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"shoal/internal/flow"
-	"shoal/internal/nfsclient"
 	"shoal/internal/shed"
 	"shoal/internal/shed/shedtest"
 )
@@ -78,30 +77,26 @@ func TestAConnectionThatIsShedAnswersWhatItHasReadAndServesNothingElse(t *testin
 	}
 }
 
-func TestANativeMountIsOnlyAdvisedToLeave(t *testing.T) {
+func TestANativeMountIsNeverShed(t *testing.T) {
 	f := newFixture(t, 4*smallBudget)
 	f.ShedIf(func(*Credential) bool { return true }, true)
 	var shedder shed.Shedder
 	l := listenToShed(t, &shedder)
-	mount, err := nfsclient.DialConn(t.Context(), l.Addr().String(), time.Minute)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer mount.Close()
-	conn, _ := l.Accept()
-	go f.ServeConn(f.ctx, conn)
-	shedtest.ShedAll(t, &shedder)
-	go func() {
-		for len(f.connections()) == 0 || !f.connections()[0].owesAdvice.Load() {
-			time.Sleep(time.Millisecond)
-		}
-		close(f.gate)
-	}()
-
+	mount := dial(t, l)
+	mountsConn, _ := l.Accept()
+	go f.ServeConn(f.ctx, mountsConn)
 	dated := words(1, typeCall, rpcVersion, testProgram, testVersion, procWait, authNone, 0, verifierDates, 0)
-	for i, call := range []*nfsclient.Call{{XID: 1, Message: append(dated, make([]byte, largeRequest)...)}, {XID: 2, Message: echo(2, nil)}} {
-		if err := mount.RoundTrip(t.Context(), call); err != nil || call.IsAdvisedToLeave != (i == 0) {
-			t.Errorf("call %d got %v, and advice: %t", call.XID, err, call.IsAdvisedToLeave)
-		}
+	mount.Write(record(append(dated, make([]byte, largeRequest)...)))
+	for f.served.Load() == 0 {
+		time.Sleep(time.Millisecond)
 	}
+	_, other := startLargeCalls(t, f, &shedder)
+	shedtest.ShedAll(t, &shedder)
+	for !other.Shed.IsLeaving() {
+		time.Sleep(time.Millisecond)
+	}
+	if mountsConn.(*flow.Conn).Shed.IsLeaving() {
+		t.Error("it was")
+	}
+	close(f.gate)
 }
