@@ -50,7 +50,7 @@ func (f *FS) Usage(ctx context.Context) (Usage, error) {
 	f.tight.Store(used >= limit)
 	f.onlyDeletes.Store(used >= int64(float64(total)*clearingLimit))
 	f.noGuards.Store(used >= int64(float64(total)*guardLimit))
-	if f.noLocks.Load() || f.metadataSurvey.hasHogs() { // Deletes must then free cells.
+	if f.noLocks.Load() {
 		f.db.SetPacking(true)
 	} else if used <= int64(float64(total)*packedLimit) {
 		f.db.SetPacking(false)
@@ -66,7 +66,6 @@ func (f *FS) Usage(ctx context.Context) (Usage, error) {
 		Files: limit * cell.Size / bytesPerFile, FreeFiles: max(0, limit-used) * cell.Size / bytesPerFile,
 	}
 	f.room.note(u, f.now())
-	f.metadataSurvey.due.Store(&u)
 	return u, nil
 }
 

@@ -12,5 +12,4 @@
 
 **Test.** `TestNoLinkIsMadeAtTheQuota` in `test/projects`.
 
-**Later.** Links with hidden names are checked like any others. A change of S3's tags that makes them longer is refused at the quota: `NoTagIsAddedAtTheQuota` in `internal/s3`.
-Below the quota, both count towards [the project's part of the metadata](../design/metadata-quotas.md).
+**What is left.** Links whose names look hidden, and S3's tags, still pass. `internal/s3`: `NoTagIsAddedAtTheQuota` is marked.

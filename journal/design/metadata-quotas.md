@@ -1,5 +1,8 @@
 # A quota bounds a project's part of the metadata
 
+**This is not in the product.** [The patch](metadata-quotas.patch) was taken out, because `TestATeamThatHasTooMuchMetadataCanDeleteAndThenGoOn` failed in one run of ten: a team that had
+deleted half of its files was still refused ten minutes later. The cause was not traced. Its other tests passed ten times of ten, but for the one of small writes, which ran only once.
+
 **The problem.** A quota counted only bytes. A team with a quota of 1 KiB could fill the metadata with empty files, and every other team then got ENOSPC ([HOARD2](../bugs/hoard2-number-of-files.md)).
 So could directories, links, S3's tags, and the records that renames and small writes leave for two minutes.
 
@@ -8,7 +11,7 @@ So could directories, links, S3's tags, and the records that renames and small w
 | A limit on inodes, as XFS has | Not built. It protects nobody until it is set, and any default would refuse projects that work today. It misses links, tags, tombstones and receipts |
 | Count each kind of record in the tallies | Not built. It needs a new format, a count of every inode at the upgrade, and a mark in the ledger before each `mkdir` |
 | Charge each inode some bytes | Not built. It changes what `du` says, and puts projects over their quotas |
-| Draw records at random while room is short, and look up whose they are | Kept. It has no format, covers every record of a file or a directory, and costs a request one load of a pointer |
+| Draw records at random while room is short, and look up whose they are | Built. It has no format, covers every record of a file or a directory, and costs a request one load of a pointer |
 
 **The rule** is in `fs/project_metadata.go`. A project with a quota is entitled to the same part of the metadata as its quota is of the capacity. Beyond that it may hold four times what is still free.
 One project alone can thus take 4/5 of the room, and the next 4/5 of the rest. A fixed share would refuse many small projects at once, although none of them is to blame.
