@@ -152,6 +152,7 @@ func (s *Store) readQuickest(ctx context.Context, c columns, spans []span, slow 
 	if slices.ContainsFunc(g.sound, func(sound stripSet) bool { return sound != d.from }) {
 		s.reads.spareBytes.Add(-int64(len(into)))
 		s.hints.Invalidate(c.seg.id)
+		s.reportBadBlocks(m, g)
 		return false, nil
 	}
 	g.decode(d.rows, d.from, d.data())

@@ -3,6 +3,7 @@ package stripe
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -160,6 +161,23 @@ func TestADetourThatMeetsRotReturnsNoneOfIt(t *testing.T) {
 				r.Fatalf("with rot in strip %d: %v", strip, errWrongBytes)
 			}
 			f.rot(seg, strip, int(ref.Row)+strip%int(ref.Rows)) // which undoes it
+		}
+	})
+}
+
+func TestRotThatOnlyADetourMeetsIsReported(t *testing.T) {
+	scenario(t, twentyFour, func(r *rig) {
+		f := r.join().flattening()
+		file := f.create(flatSize)
+		seg := f.segmentOf(file)
+		f.enclosureOf(seg.strips[0].drive).Throttle(mib)
+		f.enclosureOf(seg.strips[1].drive).Throttle(mib)
+		f.rot(seg, len(seg.strips)-1, int(f.model.pieces(file)[0].Ref.Row)) // in the parity
+		for range 3 {
+			r.must(f.verify(r.ctx, file))
+		}
+		if reports := f.alarms.takeReports(); !slices.Contains(reports, seg.id) {
+			r.Errorf("segment %v has rot, and %v are to be repaired", seg.id, reports)
 		}
 	})
 }

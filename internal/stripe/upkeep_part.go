@@ -101,12 +101,14 @@ func (t *maintainer) relocate(ctx context.Context, m *cluster.Map, seg *segment,
 	return t.mend(ctx, seg.id, false)
 }
 
-// rehomeAnywhere is rehome for a strip that must move. It doubles the strip rather than search the whole cluster.
+// rehomeAnywhere is rehome for a strip that must move. It doubles the strip
+// rather than search the whole cluster, or rebuild it over a slow link.
 func (t *maintainer) rehomeAnywhere(ctx context.Context, m *cluster.Map, seg *segment, i int) (*segment, error) {
-	if seg.canBeApart(m) {
+	isApart := func(d cluster.DriveID) bool { return !m.Avoids(d) && seg.staysApart(m, i, d) }
+	isQuick := func(d cluster.DriveID) bool { return !m.Avoids(d) && seg.fits(m, i, d) }
+	for _, suits := range []func(cluster.DriveID) bool{isApart, isQuick} {
 		next, err := t.claimPlace(ctx, m, seg, i, func() (place, error) {
-			isApart := func(d cluster.DriveID) bool { return seg.staysApart(m, i, d) }
-			return t.space.pickPlaceAmong(m, seg.id, isApart, t.space.shares(ctx, m, seg.tier(), forUpkeep, maxLenders))
+			return t.space.pickPlaceAmong(m, seg.id, suits, t.space.shares(ctx, m, seg.tier(), forUpkeep, maxLenders))
 		})
 		if !errors.Is(err, errNoRoom) {
 			return next, err

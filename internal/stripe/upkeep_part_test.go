@@ -79,3 +79,27 @@ func TestDoubledStripsAreCountedAndPartedWhenTheirEnclosureReturns(t *testing.T)
 		f.verifyAll()
 	})
 }
+
+func TestAStripIsDoubledRatherThanRebuiltOverASlowLink(t *testing.T) {
+	scenario(t, clustertest.Options{Enclosures: 4, Drives: 3}, func(r *rig) {
+		f := r.join()
+		file := f.create(2 * mib)
+		r.letClose()
+		for range 4 { // so that there is an enclosure for each strip
+			_, err := f.session.Apply(r.ctx, cluster.AddEnclosure(r.AddEnclosure().Addresses()))
+			r.must(err)
+		}
+		upkeep := f.newMaintainer(f)
+		m, seg := f.session.Map(), f.segmentOf(file)
+		for ; seg.doubled(m) != 0; seg = f.segmentOf(file) {
+			r.must(upkeep.relocate(r.ctx, m, seg, seg.doubled(m).nth(0), func(cluster.DriveID) bool { return true }))
+		}
+		f.slowUntilAvoided(seg.strips[0].drive)
+		m = f.session.Map()
+		seg, err := upkeep.rehomeAnywhere(r.ctx, m, seg, 0)
+		r.must(err)
+		if to := seg.strips[0].incoming.drive; m.Avoids(to) {
+			r.Errorf("the strip goes to drive %d, in the slow enclosure", to)
+		}
+	})
+}
