@@ -64,10 +64,12 @@ type checker struct {
 	scenario
 	blank        bytesID
 	lastRollBack uint8
-	firstCounter uint64
-	landings     map[[2]uint32]landing
-	probed       map[world]bool
-	replanned    map[replanning]replanned
+	// drivesRemember their headers only where writes can be lost. Elsewhere zeros stay zeros, as they do after a restart.
+	drivesRemember bool
+	firstCounter   uint64
+	landings       map[[2]uint32]landing
+	probed         map[world]bool
+	replanned      map[replanning]replanned
 
 	violation string
 	story     *strings.Builder // if the moves are being told
@@ -146,7 +148,7 @@ func (k *checker) moves(w *world, moves []move) []move {
 				members = 1
 			case returning, rebooting:
 				members = maxDrives
-			case rollBack, lostWrite:
+			case rollBack, lostWrite, amnesia:
 				pasts = len(disk{}.past)
 			}
 			for i := range int(members) * pasts {
@@ -309,11 +311,12 @@ func (k *checker) land(w *world, id orderID) (seen bytesID, _ outcome) {
 		d.epoch = guard.epoch
 		return k.bytesID([]byte{d.mark, 0, 0, 0}), applied
 	}
-	key := [2]uint32{uint32(id), uint32(d.page)}
+	shown := k.shown(d)
+	key := [2]uint32{uint32(id), uint32(shown)}
 	l, known := k.landings[key]
 	if !known {
-		l = landing{page: d.page, outcome: applied}
-		switch page := k.image(d.page).clone(); {
+		l = landing{page: shown, outcome: applied}
+		switch page := k.image(shown).clone(); {
 		case o.Verb == fabric.Read:
 			l.seen = k.bytesID(page[:o.into])
 		case !bytes.HasPrefix(page[:], o.Compare.Data):
@@ -327,7 +330,10 @@ func (k *checker) land(w *world, id orderID) (seen bytesID, _ outcome) {
 		k.landings[key] = l
 	}
 	d.epoch = guard.epoch
-	if writes := o.Patches != nil && l.outcome == applied; writes && k.policy != sketched {
+	if writes := o.Patches != nil && l.outcome == applied; !writes {
+		return l.seen, l.outcome
+	}
+	if k.policy != sketched {
 		if d.page == k.blank && k.chart(w.chart).hardware.full&(1<<o.drive) != 0 {
 			return 0, noSpace
 		}
@@ -335,7 +341,9 @@ func (k *checker) land(w *world, id orderID) (seen bytesID, _ outcome) {
 			d.mark = guard.epoch
 		}
 	}
-	k.write(w, o.drive, l.page)
+	if k.write(w, o.drive, l.page); k.drivesRemember {
+		d.remembered = l.page
+	}
 	return l.seen, l.outcome
 }
 
@@ -369,7 +377,7 @@ func (k *checker) probe(w *world) {
 	}
 	left := world{chart: w.chart, shown: w.shown, denied: w.denied, faults: k.lastRollBack}
 	for _, s := range k.chart(w.chart).members() {
-		left.disks[s.drive].page = w.disks[s.drive].page
+		left.disks[s.drive].page = k.shown(&w.disks[s.drive])
 	}
 	if k.probed[left] && k.story == nil {
 		return

@@ -384,7 +384,7 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [ROOM7](room7-stall-frees-open-files.md) | A stall of 4 s freed removed files that were open |
 | [LOG4](log4-history-forks.md) | A cluster went on from old copies, and took their newer fellows back |
 | [LOG1](log1-store-that-is-never-sent.md) | Linux 6.1's NFS client never sends a store into a mapping. No server can prevent it |
-| [LOSTWRITE1](lostwrite1-two-drives-lose-one-write.md) | If two drives silently lose the same write, a page goes back. It is open |
+| [LOSTWRITE1](lostwrite1-two-drives-lose-one-write.md) | If two drives silently lost the same write, a page went back |
 | [LIMIT11](limit11-page-may-go-back.md) | With three drives at fault, a page can go back |
 | [LIMIT16](limit16-old-drive-called-clean.md) | `fsck` called a drive that was rolled back clean |
 | [LOG25](log25-lost-drives-called-beyond-repair.md) | Data on lost drives was called "damaged beyond repair" |

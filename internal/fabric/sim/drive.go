@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"shoal/internal/fabric"
+	"shoal/internal/fabric/versions"
+	"shoal/internal/fabric/wire"
 )
 
 // A Drive is one simulated device.
@@ -16,6 +18,7 @@ type Drive struct {
 	size  int64
 	contents
 	incarnation uint64
+	versions    versions.Memory
 	lost        bool
 	copied      bool // and not yet adopted
 	full        bool
@@ -81,7 +84,10 @@ func (d *Drive) empty() {
 	d.reopen()
 }
 
-func (d *Drive) reopen() { d.incarnation = d.world.random.Uint64() | 1 }
+func (d *Drive) reopen() {
+	d.incarnation = d.world.random.Uint64() | 1
+	d.versions = versions.Memory{}
+}
 
 // Snapshot copies the drive.
 func (d *Drive) Snapshot() (s Snapshot) {
@@ -134,9 +140,21 @@ func (d *Drive) Peek(s fabric.Space, offset int64, length int) []byte {
 	return data
 }
 
-// Poke overwrites bytes of the drive, past every guard and fault.
+// Poke writes bytes to the drive, past every guard and fault.
 func (d *Drive) Poke(s fabric.Space, offset int64, data []byte) {
-	d.world.change(func() { d.spaces[s].write(offset, data) })
+	d.world.change(func() {
+		d.spaces[s].write(offset, data)
+		if s == fabric.Fast {
+			d.versions.Wrote(fabric.Patch{}, []fabric.Patch{{Offset: offset, Data: data}})
+		}
+	})
+}
+
+// LoseWrites takes some bytes of Fast back to what they were in s. The drive does not restart, and is not told.
+func (d *Drive) LoseWrites(s Snapshot, offset int64, length int) {
+	old := make([]byte, length)
+	s.contents.spaces[fabric.Fast].read(offset, old)
+	d.world.change(func() { d.spaces[fabric.Fast].write(offset, old) })
 }
 
 // Flip inverts one byte.
@@ -193,7 +211,7 @@ func (d *Drive) apply(op *fabric.Op) error {
 	}
 	s := d.spaces[op.Space]
 	if op.Verb == fabric.Read {
-		s.read(op.Offset, op.Into)
+		d.read(op.Space, op.Offset, op.Into)
 		offset := op.Offset
 		for _, piece := range op.Scatter {
 			s.read(offset, piece)
@@ -202,7 +220,7 @@ func (d *Drive) apply(op *fabric.Op) error {
 		return nil
 	}
 	if !d.matches(op) {
-		s.read(op.Offset, op.Into)
+		d.read(op.Space, op.Offset, op.Into)
 		return fabric.ErrMismatch
 	}
 	if d.full && slices.ContainsFunc(op.Patches, s.grows) {
@@ -219,7 +237,17 @@ func (d *Drive) apply(op *fabric.Op) error {
 			s.write(p.Offset, p.Data)
 		}
 	}
+	if op.Space == fabric.Fast {
+		d.versions.Wrote(wire.RequestFor(op).Compare, op.Patches)
+	}
 	return nil
+}
+
+func (d *Drive) read(s fabric.Space, offset int64, into []byte) {
+	d.spaces[s].read(offset, into)
+	if s == fabric.Fast {
+		d.versions.Check(into, offset)
+	}
 }
 
 // tear applies some of the blocks of a Bulk write.
@@ -276,7 +304,7 @@ func (d *Drive) matches(op *fabric.Op) bool {
 	}
 	var buffer [fabric.MaxCompare]byte
 	found := buffer[:len(op.Compare.Data)]
-	d.spaces[fabric.Fast].read(op.Compare.Offset, found)
+	d.read(fabric.Fast, op.Compare.Offset, found)
 	return bytes.Equal(found, op.Compare.Data)
 }
 
