@@ -52,8 +52,16 @@ type disk struct {
 	past  [4]bytesID // the latest earlier pages, while a roll-back may yet come
 	epoch uint8
 	mark  uint8 // only with the real policy
-	// remembered is the page whose header the drive was last given since it started, if writes can be lost.
+	driveMemory
+}
+
+// A driveMemory lasts until its drive restarts.
+type driveMemory struct {
+	// remembered is the page whose header the drive was last given, if writes can be lost.
 	remembered bytesID
+	// noted is the page whose header has the note.
+	noted bytesID
+	note  uint8
 }
 
 // A fault is one letter of a scenario's list.
@@ -97,7 +105,6 @@ func (k *checker) inflict(w *world, f fault, i, past int) bool {
 	restart := func(s *seat, to cluster.MemberState) {
 		c.incarnations[s.drive]++
 		s.state, w.disks[s.drive].epoch = max(s.state, to), 0
-		w.disks[s.drive].remembered = 0
 	}
 	hurt := func() bool {
 		w.hurt |= 1 << s.drive

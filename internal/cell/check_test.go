@@ -146,12 +146,12 @@ var largeScenarios = []string{
 }
 
 func TestEveryInterleaving(t *testing.T) {
-	scenarios := smallScenarios
+	scenarios := slices.Concat(smallScenarios, lookupScenarios)
 	switch {
 	case *chosen != "":
 		scenarios = strings.Fields(*chosen)
 	case *deep:
-		scenarios = slices.Concat(scenarios, largeScenarios)
+		scenarios = slices.Concat(scenarios, largeScenarios, largeLookupScenarios)
 	case testtier.Quick():
 		scenarios = scenarios[:1]
 	}
@@ -227,6 +227,10 @@ func newChecker(s scenario) (*checker, world) {
 			k.lastRollBack = uint8(i + 1)
 		}
 		k.drivesRemember = k.drivesRemember || strings.ContainsRune(choices, rune(lostWrite))
+	}
+	k.hasLookups = strings.ContainsAny(strings.Join(s.scripts, ""), "0123")
+	if k.skipsFence = s.policy == unfenced; k.skipsFence {
+		k.policy, s.policy = sketched, sketched
 	}
 	c := chart{epoch: 1, config: 1, seats: [maxMembers]seat{{drive: 0}, {drive: 1}, {drive: 2}}, size: cluster.Copies, used: cluster.Copies}
 	page := new(image)

@@ -37,6 +37,8 @@ type world struct {
 	// strained says that more than two drives have been hurt or away at once. A call may then fail.
 	strained bool
 	wasAway  uint8 // a bit for each drive that has been
+	// fenced is the configuration below which no roll call can end.
+	fenced uint8
 }
 
 // stray drops the order if there are too many, as the network might have.
@@ -183,7 +185,13 @@ func (k *checker) apply(w *world, m move) bool {
 		for i := range w.actors {
 			w.actors[i].calm = false
 		}
+		before := k.chart(w.chart).incarnations
 		ok := k.inflict(w, m.fault, int(m.who), int(m.which))
+		for id, now := range k.chart(w.chart).incarnations {
+			if now != before[id] {
+				w.disks[id].driveMemory = driveMemory{}
+			}
+		}
 		if k.policy != sketched {
 			ok = ok && k.isWithinBudget(w)
 		}
@@ -247,6 +255,9 @@ func (k *checker) advance(w *world, m move) {
 	}
 	a.step, a.replies = k.next(a.step, e), [maxMembers]reply{}
 	if s = k.step(a.step); s.returned {
+		for _, note := range s.notes {
+			w.stray(note)
+		}
 		if k.judge(w, s, a.floor); a.calm {
 			k.fill(w)
 		}
@@ -262,7 +273,7 @@ func (k *checker) judge(w *world, s *step, floor diary) {
 	if w.strained && errors.Is(s.err, ErrDamaged) || errors.Is(s.err, ErrCramped) && s.verb == scouring {
 		return
 	}
-	if errors.Is(s.err, ErrFull) && k.origin == unwritten && s.verb != reading {
+	if errors.Is(s.err, ErrFull) && k.origin == unwritten && s.verb != reading && !s.verb.looksUp() {
 		return // a first write may be refused for room
 	}
 	if s.declined {
@@ -300,6 +311,9 @@ type landing struct {
 // land is a drive.
 func (k *checker) land(w *world, id orderID) (seen bytesID, _ outcome) {
 	o := k.order(id)
+	if w.fenced = max(w.fenced, o.fenced); o.isRollCall {
+		return 0, k.callRoll(w, o)
+	}
 	d, guard := &w.disks[o.drive], k.chart(o.chart)
 	if guard.epoch < d.epoch || guard.incarnations[o.drive] != k.chart(w.chart).incarnations[o.drive] {
 		return 0, refused
@@ -312,6 +326,10 @@ func (k *checker) land(w *world, id orderID) (seen bytesID, _ outcome) {
 		return k.bytesID([]byte{d.mark, 0, 0, 0}), applied
 	}
 	shown := k.shown(d)
+	if o.Verb == fabric.Lookup {
+		d.epoch = guard.epoch
+		return k.lookUp(d, shown, o)
+	}
 	key := [2]uint32{uint32(id), uint32(shown)}
 	l, known := k.landings[key]
 	if !known {
@@ -334,12 +352,15 @@ func (k *checker) land(w *world, id orderID) (seen bytesID, _ outcome) {
 		return l.seen, l.outcome
 	}
 	if k.policy != sketched {
-		if d.page == k.blank && k.chart(w.chart).hardware.full&(1<<o.drive) != 0 {
+		if d.page == k.blank && d.remembered == 0 && k.chart(w.chart).hardware.full&(1<<o.drive) != 0 {
 			return 0, noSpace
 		}
 		if o.setsMark {
 			d.mark = guard.epoch
 		}
+	}
+	if d.noted != 0 && *k.image(d.noted).header() != *k.image(l.page).header() {
+		d.noted, d.note = 0, 0
 	}
 	if k.write(w, o.drive, l.page); k.drivesRemember {
 		d.remembered = l.page
@@ -406,6 +427,12 @@ func describeVersion(h []byte) string {
 
 func (k *checker) describe(id orderID) string {
 	o := k.order(id)
+	if o.isRollCall {
+		return "roll call"
+	}
+	if o.Verb == fabric.Lookup {
+		return fmt.Sprintf("lookup on drive %d, with %d bytes to compare and room for %d", o.drive, len(o.Compare.Data), o.into)
+	}
 	if o.readsMark {
 		return fmt.Sprintf("read of the mark on drive %d", o.drive)
 	}

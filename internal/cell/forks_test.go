@@ -150,7 +150,7 @@ func TestOfRivalsTheOneWithMostMembersWins(t *testing.T) {
 }
 
 func TestAReaderPassesOnlyOneMemberThatIsAhead(t *testing.T) {
-	play(t, func(s *scene) {
+	playOnThreeCopies(t, func(s *scene) {
 		for behind := range s.members {
 			old := s.members[behind].page()
 			s.settle(s.b) // so that b has the old page to hand
@@ -185,7 +185,7 @@ func TestAReaderPassesOnlyTheVeryNextVersion(t *testing.T) {
 }
 
 func TestAReaderPassesNothingIfTheOthersDisagree(t *testing.T) {
-	play(t, func(s *scene) {
+	playOnThreeCopies(t, func(s *scene) {
 		_, one, two := s.rivals()
 		for range 2 { // sessions differ in whom they ask for the page
 			s.hold(one, one, one)

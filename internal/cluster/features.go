@@ -37,6 +37,10 @@ const HungDrives Feature = "hung-drives"
 // newFeatures says when it is off. See journal/design/columns.md, which has what it gains.
 const Columns Feature = "columns"
 
+// OneCopy lets a lookup read one copy of a page, the quickest, in place of all three. Every session must then keep the rule in fence.go.
+// newFeatures says when it is off. See journal/design/one-copy-lookups.md, which has what it gains.
+const OneCopy Feature = "one-copy"
+
 // newFeatures lists those that this build can do without, the oldest first. Add each at the end.
 //
 // An upgraded cluster has them off, so that its nodes can go back to the last release. Each one's comment
@@ -47,6 +51,7 @@ var newFeatures = []Feature{
 	SnapshotAncestors,
 	HungDrives,
 	Columns,
+	OneCopy,
 }
 
 // knownFeatures only grows, so its length is all that a session need tell the others.
@@ -123,6 +128,9 @@ func enable(features []Feature, remedy string) Change {
 		}
 		if slices.Contains(missing, LateResends) {
 			d.LateResendsFrom = s.Now().UTC()
+		}
+		if slices.Contains(missing, OneCopy) {
+			d.Fenced = d.Epoch
 		}
 		d.Features = slices.Concat(d.Features, missing)
 		return nil

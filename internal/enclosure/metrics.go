@@ -50,7 +50,7 @@ func (t *traffic) count(r *request) {
 }
 
 var (
-	verbNames    = [...]string{fabric.Read: "read", fabric.Write: "write", fabric.CAS: "cas"}
+	verbNames    = [...]string{fabric.Read: "read", fabric.Write: "write", fabric.CAS: "cas", fabric.Lookup: "lookup"}
 	spaceNames   = [...]string{fabric.Fast: "fast", fabric.Bulk: "bulk"}
 	backlogNames = [...]string{urgentBacklog: "urgent", fastBacklog: "fast", bulkReadBacklog: "bulk_read", bulkWriteBacklog: "bulk_write"}
 

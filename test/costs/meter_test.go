@@ -20,7 +20,7 @@ const (
 
 // traffic is what a front-end has asked of the enclosures, heartbeats aside.
 type traffic struct {
-	ops int
+	ops, lookups int
 	// messages counts the Ops that leave together for one enclosure as one.
 	messages int
 	// Bytes read from stripes, and from the buffer tier.
@@ -73,6 +73,9 @@ func (l *meteredLink) count(op *fabric.Op) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.ops++
+	if op.Verb == fabric.Lookup {
+		l.lookups++
+	}
 	if now := time.Now(); !now.Equal(l.lastSent) {
 		l.lastSent = now
 		l.messages++

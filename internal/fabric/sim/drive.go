@@ -152,9 +152,14 @@ func (d *Drive) Poke(s fabric.Space, offset int64, data []byte) {
 
 // LoseWrites takes some bytes of Fast back to what they were in s. The drive does not restart, and is not told.
 func (d *Drive) LoseWrites(s Snapshot, offset int64, length int) {
-	old := make([]byte, length)
-	s.contents.spaces[fabric.Fast].read(offset, old)
-	d.world.change(func() { d.spaces[fabric.Fast].write(offset, old) })
+	d.world.change(func() {
+		for number, page := range d.spaces[fabric.Fast] {
+			start := number * pageSize
+			if from, to := max(start, offset), min(start+pageSize, offset+int64(length)); from < to {
+				s.contents.spaces[fabric.Fast].read(from, page[from-start:to-start])
+			}
+		}
+	})
 }
 
 // Flip inverts one byte.
@@ -219,6 +224,9 @@ func (d *Drive) apply(op *fabric.Op) error {
 		}
 		return nil
 	}
+	if op.Verb == fabric.Lookup {
+		return d.lookUp(op)
+	}
 	if !d.matches(op) {
 		d.read(op.Space, op.Offset, op.Into)
 		return fabric.ErrMismatch
@@ -241,6 +249,16 @@ func (d *Drive) apply(op *fabric.Op) error {
 		d.versions.Wrote(wire.RequestFor(op).Compare, op.Patches)
 	}
 	return nil
+}
+
+func (d *Drive) lookUp(op *fabric.Op) error {
+	var found [fabric.VersionSize]byte
+	if d.read(fabric.Fast, op.Offset, found[:]); bytes.Equal(found[:], op.Compare.Data) {
+		d.versions.SetNote(fabric.Patch{Offset: op.Offset, Data: op.Compare.Data}, op.Note)
+		return nil
+	}
+	d.read(fabric.Fast, op.Offset, op.Into)
+	return d.versions.Vouch(op.Offset, op.Note)
 }
 
 func (d *Drive) read(s fabric.Space, offset int64, into []byte) {
@@ -324,7 +342,9 @@ func wellFormed(op *fabric.Op, size int64) bool {
 		}
 	}
 	switch {
-	case op.Verb > fabric.CAS || op.Space > fabric.Bulk || op.ScattersWrongly():
+	case op.Verb == fabric.Lookup:
+		return new(wire.RequestFor(op)).Valid(size) && !op.ScattersWrongly()
+	case op.Verb > fabric.Lookup || op.Space > fabric.Bulk || op.ScattersWrongly():
 		return false
 	case op.ReadLength() > fabric.MaxTransfer || !fits(op.Offset, int64(op.ReadLength())):
 		return false

@@ -13,7 +13,9 @@ func TestAMemoryBlotsJustTheVersionsThatDiffer(t *testing.T) {
 	const pages, first = 6, (blockPages - 3) * fabric.PageSize
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		near := func() int64 { return random.Int64N(pages)*fabric.PageSize + []int64{0, 0, 1, 23, 24, 8191}[random.IntN(6)] }
+		near := func() int64 {
+			return random.Int64N(pages)*fabric.PageSize + []int64{0, 0, 1, 23, 24, 8191}[random.IntN(6)]
+		}
 		disk := make([]byte, (pages+1)*fabric.PageSize)
 		twin := map[int64]string{}
 		var m Memory

@@ -1,0 +1,99 @@
+package cluster
+
+// A lookup reads one copy of a page. That copy's drive may have been replaced, and not know it: nobody can
+// show a silent drive the new epoch. So the lookup also hears from a few enclosures, any few, that its
+// map is still in force: see ask.go. The other half of that rule is here:
+//
+//	Nobody uses a group's new configuration until fewer enclosures than that can accept an earlier map.
+//
+// The earlier maps are then fenced. An enclosure is closed to them once each of its drives has been raised, has
+// restarted, or is lost or removed. One with a silent drive stays open, until the map records that the last epoch in which
+// that drive was Up has been fenced. So enclosures may fail one after another for ever. But if three fall silent
+// at once, the groups that they were in wait until one is back, or has been declared lost.
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"sync/atomic"
+
+	"golang.org/x/sync/singleflight"
+
+	"shoal/internal/delay"
+	"shoal/internal/fabric"
+)
+
+// rollCallSize is how many enclosures a lookup hears from: one more than may be away.
+const rollCallSize = Copies
+
+var errUnfenced = fmt.Errorf("%d enclosures have fallen silent together; bring one back, or else give it up with shoal declare-lost", rollCallSize)
+
+type fence struct {
+	// passed is the latest map whose predecessors the session knows to be fenced, or nil.
+	passed  atomic.Pointer[Map]
+	raising singleflight.Group
+}
+
+// Fence returns nil once a group may be used under m. Only the first call after
+// the group has changed costs a round trip, and that serves for all groups.
+func (s *Session) Fence(m *Map, id GroupID) error {
+	passed := s.fence.passed.Load()
+	if passed != nil && int(id) < len(passed.Groups) && passed.Groups[id].Config >= m.Groups[id].Config {
+		return nil
+	}
+	// An observer answers no client, and must be able to look at a cluster that has lost much.
+	if m.Has(OneCopy) && m.Fenced < m.Epoch && !s.observer() {
+		defer delay.Drives.Begin(1).End()
+		_, err, _ := s.fence.raising.Do(strconv.FormatUint(m.Epoch, 10), func() (any, error) { return nil, s.closeEnclosures(m) })
+		if err != nil {
+			return err
+		}
+	}
+	for passed = s.fence.passed.Load(); passed == nil || passed.Epoch < m.Epoch; passed = s.fence.passed.Load() {
+		s.fence.passed.CompareAndSwap(passed, m)
+	}
+	return nil
+}
+
+// closeEnclosures raises the drives that are Up, and waits only until enough enclosures are closed.
+func (s *Session) closeEnclosures(m *Map) error {
+	type outcome struct {
+		EnclosureID
+		err error
+	}
+	outcomes := make(chan outcome, len(m.Drives))
+	unclosed := make(map[EnclosureID]int) // drives
+	awaited := 0
+	for id, d := range m.Drives {
+		switch {
+		case d.State == Silent && d.AwayFrom > m.Fenced:
+			unclosed[d.Enclosure]++
+		case d.State == Up:
+			unclosed[d.Enclosure]++
+			awaited++
+			raise := &Op{Drive: DriveID(id), Op: fabric.Op{Verb: fabric.Read, Urgent: true}}
+			s.sendAndTell(m, raise, func(err error) { outcomes <- outcome{d.Enclosure, err} })
+		}
+	}
+	for ; len(unclosed) >= rollCallSize; awaited-- {
+		if awaited == 0 {
+			return errUnfenced
+		}
+		o := <-outcomes
+		if o.err == nil || errors.Is(o.err, fabric.ErrStaleEpoch) || errors.Is(o.err, fabric.ErrIncarnation) {
+			unclosed[o.EnclosureID]--
+		}
+		if unclosed[o.EnclosureID] == 0 {
+			delete(unclosed, o.EnclosureID)
+		}
+	}
+	return nil
+}
+
+// recordFence has a proposal say what the session has fenced. That takes no epoch of its own:
+// whoever has rebuilt a group has fenced its configuration, and proposes a map to say that it is whole.
+func (s *Session) recordFence(base, next *Map) {
+	if passed := s.fence.passed.Load(); passed != nil && base.Has(OneCopy) && !s.observer() {
+		next.Fenced = max(next.Fenced, min(passed.Epoch, base.Epoch))
+	}
+}
