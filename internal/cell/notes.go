@@ -3,9 +3,9 @@ package cell
 // A note tells a member that its version has been complete in some configuration, and lets any session look the
 // page up there. It is true for ever and names its version, so it may be late or lost. Nobody waits for one.
 //
-// To note every version would add a half to a storm's Ops, mostly for versions that nobody reads. So a writer notes
-// at once only while its session reads far more than it writes. Otherwise it notes only a page that is its
-// own, once that has rested. Any other is noted by the first reader that finds no note.
+// To note every version would add a half to a storm's Ops, mostly for versions that nobody reads. So a writer notes a page
+// that is its own once that has rested, and one that others write too only while its session reads far more than it writes.
+// Any other is noted by the first reader that finds no note.
 
 import (
 	"maps"
@@ -99,15 +99,15 @@ func (s *Store) noteWrite(a Addr, written *Page) {
 		return
 	}
 	n := &s.notes
-	isPrompt := n.credit.Load() >= lookupsPerNote
-	if isPrompt {
+	isShared := written.image.shared(s.session.ID())
+	if isShared && n.credit.Load() >= lookupsPerNote {
 		n.credit.Add(-lookupsPerNote)
 		s.noteNow(a, written)
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	delete(n.old, a)
-	if isPrompt || written.image.shared(s.session.ID()) {
+	if isShared {
 		delete(n.young, a)
 		return
 	}

@@ -124,10 +124,12 @@ type inquiry struct {
 	asks     []ask
 	events   chan event // has room for all that can happen
 
-	isConfirmed bool
-	isRefused   bool // by a drive that has seen a later map
-	hedges      int
-	sentinels   int // that it has called, and has yet to hear of
+	// reliesOnOthers is set while it waits for later inquiries to call the enclosures that it lacks.
+	reliesOnOthers bool
+	isConfirmed    bool
+	isRefused      bool // by a drive that has seen a later map
+	hedges         int
+	sentinels      int // that it has called, and has yet to hear of
 }
 
 // An ask is the progress of one question.
@@ -162,10 +164,15 @@ func (s *Session) Ask(m *Map, questions []Question) (isConfirmed bool) {
 	for i, q := range questions {
 		in.asks[i].Question = q
 	}
-	grace, patience := in.begin()
+	trip := in.begin()
 	defer in.end()
 
-	timer := time.NewTimer(cmp.Or(grace, patience))
+	patience := lateTrips*trip + lateMargin
+	wait := patience
+	if in.reliesOnOthers {
+		wait = trip / graceShare
+	}
+	timer := time.NewTimer(wait)
 	defer timer.Stop()
 	for !in.isOver() {
 		select {
@@ -179,20 +186,20 @@ func (s *Session) Ask(m *Map, questions []Question) (isConfirmed bool) {
 		}
 		switch {
 		case in.isOver():
-		case grace > 0:
-			grace = 0
+		case wait < patience:
 			in.completeRollCall()
-			timer.Reset(patience)
-		case in.hedges < maxHedges:
+		default:
 			in.hedge()
-			timer.Reset(patience << in.hedges)
+		}
+		if wait = patience << in.hedges; in.hedges < maxHedges {
+			timer.Reset(wait)
 		}
 	}
 	return in.isConfirmed
 }
 
-// begin sends the first Ops. It returns how long to wait for other inquiries' Ops, and how long for an answer.
-func (in *inquiry) begin() (grace, patience time.Duration) {
+// begin sends the first Ops. It returns the typical round trip.
+func (in *inquiry) begin() (trip time.Duration) {
 	current, a := in.current.Load(), &in.asker
 	if in.rollCall = current.rollCall; current.Epoch != in.m.Epoch || in.rollCall == nil {
 		in.rollCall = cmp.Or(newRollCall(in.m), new(rollCall))
@@ -206,15 +213,12 @@ func (in *inquiry) begin() (grace, patience time.Duration) {
 	a.tickets++
 	in.ticket = a.tickets
 	in.rollCall.waiting = append(in.rollCall.waiting, in)
-	trip := a.speeds.typical()
-	if waiting := in.rollCall.waiting; len(waiting) >= busyInquiries && now-waiting[0].began >= trip/graceShare {
-		grace = trip / graceShare
-	}
+	trip = a.speeds.typical()
+	waiting := in.rollCall.waiting
+	in.reliesOnOthers = len(waiting) >= busyInquiries && now-waiting[0].began >= trip/graceShare
 	for i, q := range in.asks {
 		firsts[i] = in.chooseFirst(q, chosen, now)
-		e := in.enclosureOf(q.Members()[firsts[i]].Drive)
-		chosen.add(e)
-		trip = max(trip, a.speeds.usual(e, now))
+		chosen.add(in.enclosureOf(q.Members()[firsts[i]].Drive))
 	}
 	a.mu.Unlock()
 
@@ -224,10 +228,10 @@ func (in *inquiry) begin() (grace, patience time.Duration) {
 			in.askTheRest(i)
 		}
 	}
-	if grace == 0 {
-		in.completeRollCall()
+	if !in.reliesOnOthers {
+		in.callSentinels(&in.rollCall.called)
 	}
-	return grace, lateTrips*trip + lateMargin
+	return trip
 }
 
 func (in *inquiry) end() {
@@ -332,7 +336,12 @@ func (r *rollCall) hear(e EnclosureID, ticket uint64) {
 }
 
 // completeRollCall calls as many sentinels as the Ops that have been sent since the inquiry began leave lacking.
-func (in *inquiry) completeRollCall() { in.callSentinels(&in.rollCall.called) }
+func (in *inquiry) completeRollCall() {
+	if in.reliesOnOthers {
+		in.reliesOnOthers = false
+		in.callSentinels(&in.rollCall.called)
+	}
+}
 
 // callSentinels calls the best of those that are not on a podium, to fill it.
 func (in *inquiry) callSentinels(p *podium) {
@@ -362,6 +371,9 @@ func (in *inquiry) callSentinels(p *podium) {
 
 // hedge asks all who could end the wait. The members can do without the roll call, and it without the late ones.
 func (in *inquiry) hedge() {
+	if in.hedges == maxHedges {
+		return
+	}
 	hedgesTotal.Add(float64(bit(in.hedges == 0)))
 	in.hedges++
 	in.callSentinels(&in.rollCall.heard)
@@ -387,6 +399,10 @@ func (in *inquiry) take(e event) {
 		if a.isAnswered = a.Take(e.member); !a.isAnswered && !in.isRefused {
 			in.askTheRest(e.ask)
 		}
+		in.completeRollCall() // The timer is late, or was set for too long.
+	}
+	if hasFailed && in.sentinels == 0 && !in.isOver() {
+		in.hedge()
 	}
 }
 

@@ -20,7 +20,7 @@ const (
 	speedMemory = time.Second
 	// firstTrip is assumed until there has been an answer.
 	firstTrip = 2 * time.Millisecond
-	// failedTrip is what an Op that has failed counts as.
+	// failedTrip is what an Op that has failed counts as, and the most that any does.
 	failedTrip = time.Second
 )
 
@@ -39,19 +39,14 @@ type speed struct {
 
 func (s *speeds) typical() time.Duration { return cmp.Or(s.trip, firstTrip) }
 
-// usual returns what an enclosure's answers have lately taken.
-func (s *speeds) usual(e EnclosureID, now time.Duration) time.Duration {
-	if x := &s.of[e]; x.trip != 0 && (x.awaited > 0 || now-x.quietFrom < speedMemory) {
-		return x.trip
-	}
-	return s.typical()
-}
-
 // lateness returns 0 for a quick enclosure, and otherwise how long it is likely to take.
 func (s *speeds) lateness(e EnclosureID, now time.Duration) time.Duration {
-	expected := s.usual(e, now)
-	if x := &s.of[e]; x.awaited > 0 {
-		expected = max(expected, now-x.quietFrom)
+	var expected time.Duration
+	switch x := &s.of[e]; {
+	case x.awaited > 0:
+		expected = max(x.trip, now-x.quietFrom)
+	case now-x.quietFrom < speedMemory:
+		expected = x.trip
 	}
 	if expected <= quickFactor*s.typical()+quickMargin {
 		return 0
@@ -71,7 +66,7 @@ func (s *speeds) begin(e EnclosureID, now time.Duration) {
 }
 
 func (s *speeds) end(e EnclosureID, sent, now time.Duration, outcome error) {
-	x, took := &s.of[e], max(now-sent, 1)
+	x, took := &s.of[e], min(max(now-sent, 1), failedTrip)
 	x.awaited--
 	x.quietFrom = now
 	if fabric.IsAnswer(outcome) {
