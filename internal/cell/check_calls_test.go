@@ -115,13 +115,9 @@ const (
 	refused
 	unanswered
 	noSpace
-	unnoted
 )
 
-var outcomeErrors = [...]error{
-	mismatched: fabric.ErrMismatch, refused: fabric.ErrStaleEpoch, unanswered: fabric.ErrUnreachable, noSpace: fabric.ErrNoSpace,
-	unnoted: fabric.ErrUnnoted,
-}
+var outcomeErrors = [...]error{mismatched: fabric.ErrMismatch, refused: fabric.ErrStaleEpoch, unanswered: fabric.ErrUnreachable, noSpace: fabric.ErrNoSpace}
 
 // An exchange is the replies to a step, and the map that its session has by then.
 type exchange struct {
@@ -335,13 +331,15 @@ func (p *puppet) Do(m *cluster.Map, ops []cluster.Op) {
 
 func (p *puppet) orderID(under *cluster.Map, op cluster.Op) orderID {
 	m := p.machine
-	o := order{Op: fabric.Op{Verb: op.Verb, Note: op.Note}, drive: uint8(op.Drive), chart: chartID(under.NextSession), into: len(op.Into)}
+	o := order{Op: fabric.Op{Verb: op.Verb, Space: op.Space}, drive: uint8(op.Drive), chart: chartID(under.NextSession), into: len(op.Into)}
 	o.readsMark = len(op.Into) == markSize
 	o.isRollCall, o.fenced = op.Drive == rollCallDrive, p.fenced
 	o.Compare.Data = slices.Clone(op.Compare.Data)
-	key := fmt.Append(nil, o.Verb, o.drive, o.chart, o.into, string(o.Compare.Data), o.Note, o.fenced)
+	key := fmt.Append(nil, o.Verb, o.drive, o.chart, o.into, string(o.Compare.Data), o.Space, o.fenced)
 	for _, patch := range op.Patches {
-		patch.Offset -= op.Offset
+		if patch.Offset -= op.Offset; op.Space == fabric.Scratch {
+			patch.Offset = 0
+		}
 		if isInMark := patch.Offset < 0 || patch.Offset >= Size; isInMark {
 			o.setsMark = len(patch.Data) == markSize && m.chart(o.chart).plan != 0
 			key = fmt.Append(key, " ", o.setsMark)

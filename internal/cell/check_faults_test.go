@@ -59,9 +59,7 @@ type disk struct {
 type driveMemory struct {
 	// remembered is the page whose header the drive was last given, if writes can be lost.
 	remembered bytesID
-	// noted is the page whose header has the note.
-	noted bytesID
-	note  uint8
+	note       bytesID
 }
 
 // A fault is one letter of a scenario's list.

@@ -4,7 +4,6 @@ package cell
 // Package cluster's part is modelled, as weakly as it promises: a roll call fails only once a later configuration has been fenced.
 
 import (
-	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -103,42 +102,26 @@ func (p *puppet) Ask(m *cluster.Map, questions []cluster.Question) (isConfirmed 
 	for i := range q.Members() {
 		members = append(members, (int(p.at.verb-'0')+i)%len(q.Members()))
 	}
-	firsts := 1
-	if q.IsHard() {
-		firsts = min(len(members), maxMembers-1)
-	}
-	asked, ops := prepare(q, members[:firsts])
-	ops = append(ops, cluster.Op{Drive: rollCallDrive})
+	first := q.Prepare(members[0])
+	ops := append(slices.Clone(first), cluster.Op{Drive: rollCallDrive})
 	p.Do(m, ops)
-	isConfirmed = ops[firsts].Err == nil
-	if !takeUntilDone(q, members, asked, ops, isConfirmed) && firsts < len(members) {
-		p.askTheRest(m, q, members[firsts:], isConfirmed)
+	copy(first, ops)
+	isConfirmed = ops[len(first)].Err == nil
+	isAnswered := q.Take(members[0])
+	if !(isAnswered && isConfirmed) && first[0].Err != fabric.ErrStaleEpoch {
+		p.askTheRest(m, q, members[1:], isConfirmed)
 	}
 	return isConfirmed
 }
 
+// askTheRest asks one member at a time. Any order of those is some verb's, but for their direction.
 func (p *puppet) askTheRest(m *cluster.Map, q cluster.Question, members []int, isConfirmed bool) {
-	asked, ops := prepare(q, members)
-	p.Do(m, ops)
-	takeUntilDone(q, members, asked, ops, isConfirmed)
-}
-
-func prepare(q cluster.Question, members []int) (asked []*cluster.Op, copies []cluster.Op) {
 	for _, member := range members {
-		op := q.Prepare(member)
-		asked, copies = append(asked, op), append(copies, *op)
-	}
-	return asked, copies
-}
-
-func takeUntilDone(q cluster.Question, members []int, asked []*cluster.Op, ended []cluster.Op, isConfirmed bool) (isDone bool) {
-	for i, op := range asked {
-		op.Err = ended[i].Err
-		if q.Take(members[i]) && isConfirmed || op.Err == fabric.ErrStaleEpoch {
-			return true
+		ops := q.Prepare(member)
+		if p.Do(m, ops); q.Take(member) && isConfirmed || ops[0].Err == fabric.ErrStaleEpoch {
+			return
 		}
 	}
-	return false
 }
 
 func (k *checker) callRoll(w *world, o *order) outcome {
@@ -148,22 +131,11 @@ func (k *checker) callRoll(w *world, o *order) outcome {
 	return applied
 }
 
-// lookUp is a drive's answer to a fabric.Lookup, when it shows the given page.
-func (k *checker) lookUp(d *disk, shown bytesID, o *order) (seen bytesID, _ outcome) {
-	page := k.image(shown)
-	isNoted := d.noted != 0 && *k.image(d.noted).header() == *page.header()
-	if bytes.Equal(page.header()[:], o.Compare.Data) {
-		if !isNoted {
-			d.noted, d.note = shown, 0
-		}
-		if d.note = max(d.note, uint8(o.Note)); k.drivesRemember {
-			d.remembered = shown
-		}
-		return 0, applied
+// useNote reads a drive's note, or writes it.
+func (k *checker) useNote(d *disk, o *order) (seen bytesID) {
+	if o.Verb == fabric.Read {
+		return d.note
 	}
-	seen = k.bytesID(slices.Clip(page[:o.into]))
-	if isNoted && uint32(d.note) == o.Note {
-		return seen, mismatched
-	}
-	return seen, unnoted
+	d.note = k.bytesID(o.Patches[0].Data)
+	return 0
 }

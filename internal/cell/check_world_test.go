@@ -315,6 +315,9 @@ func (k *checker) land(w *world, id orderID) (seen bytesID, _ outcome) {
 		return 0, k.callRoll(w, o)
 	}
 	d, guard := &w.disks[o.drive], k.chart(o.chart)
+	if o.Space == fabric.Scratch && guard.incarnations[o.drive] == k.chart(w.chart).incarnations[o.drive] {
+		return k.useNote(d, o), applied
+	}
 	if guard.epoch < d.epoch || guard.incarnations[o.drive] != k.chart(w.chart).incarnations[o.drive] {
 		return 0, refused
 	}
@@ -326,10 +329,6 @@ func (k *checker) land(w *world, id orderID) (seen bytesID, _ outcome) {
 		return k.bytesID([]byte{d.mark, 0, 0, 0}), applied
 	}
 	shown := k.shown(d)
-	if o.Verb == fabric.Lookup {
-		d.epoch = guard.epoch
-		return k.lookUp(d, shown, o)
-	}
 	key := [2]uint32{uint32(id), uint32(shown)}
 	l, known := k.landings[key]
 	if !known {
@@ -358,9 +357,6 @@ func (k *checker) land(w *world, id orderID) (seen bytesID, _ outcome) {
 		if o.setsMark {
 			d.mark = guard.epoch
 		}
-	}
-	if d.noted != 0 && *k.image(d.noted).header() != *k.image(l.page).header() {
-		d.noted, d.note = 0, 0
 	}
 	if k.write(w, o.drive, l.page); k.drivesRemember {
 		d.remembered = l.page
@@ -430,8 +426,8 @@ func (k *checker) describe(id orderID) string {
 	if o.isRollCall {
 		return "roll call"
 	}
-	if o.Verb == fabric.Lookup {
-		return fmt.Sprintf("lookup on drive %d, with %d bytes to compare and room for %d", o.drive, len(o.Compare.Data), o.into)
+	if o.Space == fabric.Scratch {
+		return fmt.Sprintf("%s of the note on drive %d", [...]string{"read", "write"}[o.Verb], o.drive)
 	}
 	if o.readsMark {
 		return fmt.Sprintf("read of the mark on drive %d", o.drive)

@@ -8,10 +8,12 @@ package cell
 // Every later version would have had to replace it on that member in order to be complete, and a drive
 // shows no version that it has replaced. A restart, which could bring one back, ends the configuration.
 //
-// The session's own hint is such a proof. So is a note, which whoever had a proof has left with the member: see notes.go.
-// Without one the lookup asks the other members, and is then an ordinary read. That needs no confirmation.
+// The session's own hint is such a proof. So is a note, which whoever had a proof has left with the members: see notes.go.
+// A drive that has no place for notes is of an earlier release, may show a version that it has replaced, and is not believed alone.
+// Without a proof the lookup asks the other members, and is then an ordinary read. That needs no confirmation.
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -26,12 +28,14 @@ type lookup struct {
 	// isWarm says that the hint is a proof.
 	isWarm, isHard bool
 	asked          int // members
-	ops            [maxMembers]*cluster.Op
+	// ops read a member's page or its header, and then perhaps its note.
+	ops [maxMembers][]cluster.Op
 	// replicas are valid for the members that have answered.
 	replicas    [maxMembers]replica
 	hasAnswered [maxMembers]bool
 	// hasProof says that a member's version had one. proven is such a version, if its page is at hand too.
 	hasProof bool
+	hasNote  bool // that proof was, or could have been, a note
 	proven   *image
 	failure  error
 }
@@ -56,53 +60,39 @@ func (s *Store) lookUp(g group) (*Page, error) {
 func (l *lookup) Members() []cluster.Member { return l.Group.Members }
 func (l *lookup) IsHard() bool              { return l.isHard }
 
-func (l *lookup) Prepare(member int) *cluster.Op {
-	isFirst := l.asked == 0
+func (l *lookup) Prepare(member int) []cluster.Op {
+	// Of members that are asked at once, only the first is asked for more than its header.
+	mayAnswer := l.asked == 0 || !l.isHard
 	l.asked++
 	// Under contention the first member is ahead, so its page may not be the one that is needed.
 	hasPage := slices.ContainsFunc(l.replicas[1:], func(r replica) bool { return r.image != nil })
-	var into []byte
-	if isFirst || !l.isHard && !hasPage {
-		into = spareImages.Get().(*image)[:]
-	} else {
-		into = new(header)[:]
-	}
-	var op cluster.Op
+	ops := make([]cluster.Op, 1, 2)
 	switch {
-	case l.isWarm:
-		op = l.ask(member, l.hint.image.header(), into)
-	case isFirst && l.hint != nil:
-		op = l.swap(member, l.hint.image.header(), nil, into)
+	case !mayAnswer || hasPage:
+		ops[0] = l.read(member, new(header)[:])
+	case l.hint != nil:
+		ops[0] = l.swap(member, l.hint.image.header(), nil, spareImages.Get().(*image)[:])
 	default:
-		op = l.ask(member, nil, into)
+		ops[0] = l.read(member, spareImages.Get().(*image)[:])
 	}
-	l.ops[member] = &op
-	return &op
-}
-
-// ask returns a fabric.Lookup, which notes the given version. That is nil, or has been complete in g's configuration.
-func (g group) ask(member int, complete *header, into []byte) cluster.Op {
-	op := g.read(member, into)
-	op.Verb, op.Note = fabric.Lookup, g.Config
-	if complete != nil {
-		op.Compare = fabric.Patch{Offset: op.Offset, Data: complete[:]}
+	if mayAnswer {
+		ops = append(ops, l.readNote(member))
 	}
-	return op
+	l.ops[member] = ops
+	return ops
 }
 
 func (l *lookup) Take(member int) (isAnswered bool) {
-	op, r := l.ops[member], &l.replicas[member]
+	op, r := &l.ops[member][0], &l.replicas[member]
 	switch {
 	case !fabric.IsAnswer(op.Err):
 		if l.failure == nil || errors.Is(op.Err, fabric.ErrStaleEpoch) {
 			l.failure = op.Err
 		}
 		return l.isAnswered()
-	case op.Err == nil:
+	case op.Err == nil && op.Verb == fabric.CAS:
 		*r = l.inspectHeader(l.hint.image.header())
-		if len(op.Into) == Size {
-			spareImages.Put((*image)(op.Into))
-		}
+		spareImages.Put((*image)(op.Into))
 	case len(op.Into) == Size:
 		*r = l.inspect((*image)(op.Into))
 	default:
@@ -110,15 +100,25 @@ func (l *lookup) Take(member int) (isAnswered bool) {
 	}
 	l.hasAnswered[member] = true
 	l.shareImages()
-	for i, r := range l.replicas {
-		if l.hasAnswered[i] && r.hasVersion() && l.ops[i].Verb == fabric.Lookup && l.ops[i].Err != fabric.ErrUnnoted {
-			l.hasProof = true
-			if r.image != nil {
-				l.proven = r.image
-			}
+	for i := range l.replicas {
+		if l.hasAnswered[i] {
+			l.seekProof(&l.replicas[i], l.ops[i][1:])
 		}
 	}
 	return l.isAnswered()
+}
+
+// seekProof looks for one of a member's version. noteRead has the read of its note, if it was asked for that.
+func (l *lookup) seekProof(r *replica, noteRead []cluster.Op) {
+	if r.lacksVersion() || len(noteRead) == 0 || noteRead[0].Err != nil {
+		return
+	}
+	isNoted := note(noteRead[0].Into) == l.noteOf(&r.header)
+	if isNoted || l.isWarm && r.header == *l.hint.image.header() {
+		l.hasProof = true
+		l.hasNote = l.hasNote || isNoted
+		l.proven = cmp.Or(r.image, l.proven)
+	}
 }
 
 // isAnswered is false once rot has been seen, which takes all the members to mend.
@@ -139,25 +139,21 @@ func (l *lookup) shareImages() {
 }
 
 // concludeLookup finishes a lookup that has been asked.
-func (s *Store) concludeLookup(l *lookup, isConfirmed bool) (*Page, error) {
+func (s *Store) concludeLookup(l *lookup, isConfirmed bool) (page *Page, err error) {
 	members := len(l.Members())
 	switch {
 	case l.isAnswered() && isConfirmed:
 		oneCopyTotal.Inc()
-		s.notes.learn(l)
-		return s.remember(l.group, l.proven, l.hint), nil
+		page = s.remember(l.group, l.proven, l.hint)
 	case !slices.Contains(l.hasAnswered[:members], false):
-		s.notes.learn(l)
-		page, err := s.choose(l.group, quick, l.replicas[:members], l.hint)
-		// A page that keeps changing would have lost its note before the next reader came.
-		if err == nil && !l.hasProof && !(l.isWarm && l.isHard) {
-			s.noteNow(l.addr, page)
-		}
-		return page, err
-	case errors.Is(l.failure, fabric.ErrInvalid): // from an enclosure of an earlier release
-		return s.read(l.group, quick, nil)
+		page, err = s.choose(l.group, quick, l.replicas[:members], l.hint)
 	case l.failure == nil: // It was another Op of the inquiry that met a later map.
-		return nil, fabric.ErrStaleEpoch
+		err = fabric.ErrStaleEpoch
+	default:
+		err = l.failure
 	}
-	return nil, l.failure
+	if err == nil {
+		s.noteLookup(l, page)
+	}
+	return page, err
 }

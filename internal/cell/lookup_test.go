@@ -64,7 +64,7 @@ func TestALookupDoesNotWaitForTwoCopiesThatAreSilent(t *testing.T) {
 	})
 }
 
-func TestABusySessionsLookupsTakeOneOpEach(t *testing.T) {
+func TestABusySessionsLookupsAskOneMemberEach(t *testing.T) {
 	const readers, each = 32, 50
 	playOnMany(t, func(s *scene) {
 		addrs := make([]cell.Addr, readers*each)
@@ -88,7 +88,7 @@ func TestABusySessionsLookupsTakeOneOpEach(t *testing.T) {
 				})
 			}
 			done.Wait()
-			if ops := float64(s.b.host.Stats().Ops-before) / float64(len(addrs)); ops > 1.3 {
+			if ops := float64(s.b.host.Stats().Ops-before) / float64(len(addrs)); ops > 2.3 { // for the page and its note
 				s.Errorf("a %s lookup takes %.2f ops", temperature, ops)
 			}
 		}

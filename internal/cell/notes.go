@@ -1,20 +1,25 @@
 package cell
 
-// A note tells a member that its version has been complete in some configuration, and lets any session look the
-// page up there. It is true for ever and names its version, so it may be late or lost. Nobody waits for one.
+// A note says that a version has been complete in some configuration, and lets any session look the page up on one
+// member. It is a hash of the two, and lies in the Scratch space of each member, at a place that follows from the page's.
+// It is true for ever and names its version, so it may be late, lost or damaged. Nobody waits for one.
 //
 // To note every version would add a half to a storm's Ops, mostly for versions that nobody reads. So a writer notes a page
 // that is its own once that has rested, and one that others write too only while its session reads far more than it writes.
 // Any other is noted by the first reader that finds no note.
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"shoal/internal/cluster"
+	"shoal/internal/fabric"
 )
 
 const (
@@ -29,6 +34,30 @@ const (
 	coldMissWeight = 2
 	maxColdDoubt   = 16
 )
+
+type note [Size / fabric.ScratchShare]byte
+
+// noteOf is a format: other builds must find the same.
+func (g group) noteOf(complete *header) (n note) {
+	var named [headerSize + 4 + 8 + 8]byte
+	rest := named[copy(named[:], complete[:]):]
+	binary.LittleEndian.PutUint32(rest, g.Config)
+	binary.LittleEndian.PutUint64(rest[4:], uint64(g.addr))
+	binary.LittleEndian.PutUint64(rest[12:], g.m.ID)
+	binary.LittleEndian.PutUint64(n[:], xxhash.Sum64(named[:])|1)
+	return n
+}
+
+func (g group) readNote(member int) cluster.Op {
+	op := g.read(member, new(note)[:])
+	op.Space, op.Offset = fabric.Scratch, op.Offset/fabric.ScratchShare
+	return op
+}
+
+func (g group) writeNote(member int, n *note) cluster.Op {
+	patch := fabric.Patch{Offset: g.offset(member) / fabric.ScratchShare, Data: n[:]}
+	return cluster.Op{Drive: g.Members[member].Drive, Op: fabric.Op{Verb: fabric.Write, Space: fabric.Scratch, Patches: []fabric.Patch{patch}}}
+}
 
 type notes struct {
 	mu sync.Mutex
@@ -47,18 +76,34 @@ type notes struct {
 
 func (n *notes) restlessAt(a Addr) *atomic.Uint64 { return &n.restless[a.hash()>>(64-swapsBits)] }
 
+func (n *notes) isRestless(a Addr) bool { return n.restlessAt(a).Load() == uint64(a)+1 }
+
 // areUnlikely guesses that one member will not do. To ask the others afterwards costs a second round trip.
 func (n *notes) areUnlikely(l *lookup) bool {
 	switch {
 	case l.isWarm:
-		return n.restlessAt(l.addr).Load() == uint64(l.addr)+1
-	case l.hint == nil:
-		return n.coldDoubt.Load() > maxColdDoubt/2
+		return n.isRestless(l.addr)
+	case l.hint != nil && !l.hint.image.isVersion():
+		return true
 	}
-	return true
+	return n.coldDoubt.Load() > maxColdDoubt/2
 }
 
-// learn is told of each lookup that has got its answers.
+// noteLookup is told of each lookup that has found its page.
+func (s *Store) noteLookup(l *lookup, found *Page) {
+	if !found.image.isVersion() {
+		return
+	}
+	s.notes.learn(l)
+	switch {
+	case l.hasNote:
+	case l.hasProof && time.Since(found.found) < 2*restTime: // Its writer may be about to note it.
+	case !l.hasProof && l.isWarm && l.isHard: // It would change again before the next reader came.
+	default:
+		s.noteNow(l.addr, found)
+	}
+}
+
 func (n *notes) learn(l *lookup) {
 	if l.hasProof && n.credit.Load() < maxSavedNotes*lookupsPerNote {
 		n.credit.Add(1)
@@ -68,7 +113,7 @@ func (n *notes) learn(l *lookup) {
 		n.restlessAt(l.addr).Store(uint64(l.addr) + 1)
 	case l.isWarm && l.isHard:
 		n.restlessAt(l.addr).Store(0)
-	case l.hint != nil:
+	case l.isWarm:
 	case !l.hasProof:
 		n.coldDoubt.Store(min(doubt+coldMissWeight, maxColdDoubt))
 	case doubt > 0:
@@ -87,8 +132,9 @@ func (s *Store) appendNotes(ops []cluster.Op, m *cluster.Map, a Addr, complete *
 		return ops
 	}
 	notesTotal.Inc()
+	n := g.noteOf(complete.image.header())
 	for i := range g.Members {
-		ops = append(ops, g.ask(i, complete.image.header(), nil))
+		ops = append(ops, g.writeNote(i, &n))
 	}
 	return ops
 }

@@ -402,7 +402,7 @@ func (m *meddler) Dial(servers []string) fabric.Link { return meddledLink{m.Fabr
 
 func (l meddledLink) Start(op *fabric.Op, done *sync.WaitGroup) {
 	meddle := l.meddle.Load()
-	if meddle == nil || op.Urgent {
+	if meddle == nil || op.Urgent || op.Space == fabric.Scratch {
 		l.Link.Start(op, done)
 		return
 	}

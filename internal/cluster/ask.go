@@ -25,7 +25,7 @@ const (
 	// If busyInquiries are waiting for the roll call, and did not all begin at once, more are likely to follow.
 	// An inquiry then waits for a share of a round trip before it calls sentinels of its own.
 	busyInquiries = 4
-	graceShare    = 4
+	graceShare    = 2
 	// An inquiry is late after lateTrips round trips, and lateMargin more.
 	lateTrips  = 3
 	lateMargin = time.Millisecond
@@ -45,9 +45,10 @@ type Question interface {
 	Members() []Member
 	// IsHard says that it will probably take all the members, which are then asked at once. The first member is not asked first.
 	IsHard() bool
-	// Prepare returns the Op for a member. It is called at most once for each, and the Op may outlive the inquiry.
-	Prepare(member int) *Op
-	// Take says that a member's Op has ended. It reports whether the answers so far will do, if the map is in force.
+	// Prepare returns the Ops for a member, of which the first is in Fast and gives the outcome.
+	// It is called at most once for each, and the Ops may outlive the inquiry.
+	Prepare(member int) []Op
+	// Take says that a member's Ops have ended. It reports whether the answers so far will do, if the map is in force.
 	Take(member int) (isAnswered bool)
 }
 
@@ -294,8 +295,9 @@ func (in *inquiry) askTheRest(i int) {
 	}
 }
 
-// call sends an Op whose answer counts towards the roll call, and is then an event.
-func (in *inquiry) call(op *Op, ended event) {
+// call sends Ops to one drive. The first one's answer counts towards the roll call, and the end of all is an event.
+func (in *inquiry) call(ops []Op, ended event) {
+	op := &ops[0]
 	a, r, e := &in.asker, in.rollCall, in.enclosureOf(op.Drive)
 	sent := in.clock.uptime()
 	a.mu.Lock()
@@ -311,20 +313,28 @@ func (in *inquiry) call(op *Op, ended event) {
 
 	timer := &in.rangefinder.timers[e]
 	isSample := timer.takeTurn(sent)
-	in.sendAndTell(in.m, op, func(err error) {
-		now, isAnswer := in.clock.uptime(), fabric.IsAnswer(err)
-		if isSample && isAnswer {
-			timer.addSample(now - sent)
-		}
+	awaited := len(ops)
+	onEnd := func(error) {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		a.speeds.end(e, sent, now, err)
-		ended.err = err
-		in.events <- ended
-		if isAnswer {
-			r.hear(e, ticket)
+		if awaited--; awaited > 0 {
+			return
 		}
-	})
+		now := in.clock.uptime()
+		a.speeds.end(e, sent, now, op.Err)
+		ended.err = op.Err
+		in.events <- ended
+		if !fabric.IsAnswer(ended.err) {
+			return
+		}
+		r.hear(e, ticket)
+		if isSample {
+			timer.addSample(now - sent)
+		}
+	}
+	for i := range ops {
+		in.sendAndTell(in.m, &ops[i], onEnd)
+	}
 }
 
 func (r *rollCall) hear(e EnclosureID, ticket uint64) {
@@ -365,7 +375,7 @@ func (in *inquiry) callSentinels(p *podium) {
 	for _, id := range best[:found] {
 		sentinelsTotal.Inc()
 		in.sentinels++
-		in.call(&Op{Drive: id, Op: fabric.Op{Verb: fabric.Read}}, event{ask: ofSentinel})
+		in.call([]Op{{Drive: id, Op: fabric.Op{Verb: fabric.Read}}}, event{ask: ofSentinel})
 	}
 }
 

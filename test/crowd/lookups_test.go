@@ -120,6 +120,7 @@ func TestLookupsOfACorpus(t *testing.T) {
 		slices.Reverse(others)
 		makeFar(others)
 		files.storm("with 5% of writes, on far pages", 0.05)
+		time.Sleep(time.Second)
 		files.storm("warm lookups, of far pages", 0)
 		makeFar(c.Enclosures())
 		frozen := c.Enclosure(0)

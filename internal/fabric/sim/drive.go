@@ -19,6 +19,7 @@ type Drive struct {
 	contents
 	incarnation uint64
 	versions    versions.Memory
+	scratch     space
 	lost        bool
 	copied      bool // and not yet adopted
 	full        bool
@@ -87,6 +88,7 @@ func (d *Drive) empty() {
 func (d *Drive) reopen() {
 	d.incarnation = d.world.random.Uint64() | 1
 	d.versions = versions.Memory{}
+	d.scratch = space{}
 }
 
 // Snapshot copies the drive.
@@ -214,6 +216,10 @@ func (d *Drive) apply(op *fabric.Op) error {
 	if err := d.admit(op); err != nil {
 		return err
 	}
+	if op.Space == fabric.Scratch {
+		d.useScratch(op)
+		return nil
+	}
 	s := d.spaces[op.Space]
 	if op.Verb == fabric.Read {
 		d.read(op.Space, op.Offset, op.Into)
@@ -223,9 +229,6 @@ func (d *Drive) apply(op *fabric.Op) error {
 			offset += int64(len(piece))
 		}
 		return nil
-	}
-	if op.Verb == fabric.Lookup {
-		return d.lookUp(op)
 	}
 	if !d.matches(op) {
 		d.read(op.Space, op.Offset, op.Into)
@@ -251,14 +254,14 @@ func (d *Drive) apply(op *fabric.Op) error {
 	return nil
 }
 
-func (d *Drive) lookUp(op *fabric.Op) error {
-	var found [fabric.VersionSize]byte
-	if d.read(fabric.Fast, op.Offset, found[:]); bytes.Equal(found[:], op.Compare.Data) {
-		d.versions.SetNote(fabric.Patch{Offset: op.Offset, Data: op.Compare.Data}, op.Note)
-		return nil
+func (d *Drive) useScratch(op *fabric.Op) {
+	if op.Verb == fabric.Read {
+		d.scratch.read(op.Offset, op.Into)
+		return
 	}
-	d.read(fabric.Fast, op.Offset, op.Into)
-	return d.versions.Vouch(op.Offset, op.Note)
+	for _, p := range op.Patches {
+		d.scratch.write(p.Offset, p.Data)
+	}
 }
 
 func (d *Drive) read(s fabric.Space, offset int64, into []byte) {
@@ -300,6 +303,8 @@ func (d *Drive) admit(op *fabric.Op) error {
 		return fabric.ErrInvalid
 	case guarded && op.Guard.Incarnation != d.incarnation:
 		return fabric.ErrIncarnation
+	case op.Space == fabric.Scratch:
+		return nil
 	case op.Owner != 0 && d.owner != 0 && op.Owner != d.owner:
 		return fabric.ErrWrongOwner
 	}
@@ -327,6 +332,9 @@ func (d *Drive) matches(op *fabric.Op) bool {
 }
 
 func wellFormed(op *fabric.Op, size int64) bool {
+	if op.Space == fabric.Scratch {
+		return new(wire.RequestFor(op)).Valid(size) && !op.ScattersWrongly()
+	}
 	within := func(offset, length int64) bool { return offset >= 0 && length >= 0 && offset <= size-length }
 	fits := func(offset, length int64) bool {
 		return within(offset, length) && (op.Space == fabric.Fast || (offset|length)%fabric.BulkBlock == 0)
@@ -342,9 +350,7 @@ func wellFormed(op *fabric.Op, size int64) bool {
 		}
 	}
 	switch {
-	case op.Verb == fabric.Lookup:
-		return new(wire.RequestFor(op)).Valid(size) && !op.ScattersWrongly()
-	case op.Verb > fabric.Lookup || op.Space > fabric.Bulk || op.ScattersWrongly():
+	case op.Verb > fabric.CAS || op.Space > fabric.Bulk || op.ScattersWrongly():
 		return false
 	case op.ReadLength() > fabric.MaxTransfer || !fits(op.Offset, int64(op.ReadLength())):
 		return false

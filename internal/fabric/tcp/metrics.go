@@ -12,7 +12,7 @@ var (
 	// opsByVerb is indexed by fabric.Verb. Pings and probes share the last place.
 	opsByVerb = [...]prometheus.Counter{
 		ops.WithLabelValues("read"), ops.WithLabelValues("write"),
-		ops.WithLabelValues("cas"), ops.WithLabelValues("lookup"), ops.WithLabelValues("probe"),
+		ops.WithLabelValues("cas"), ops.WithLabelValues("probe"),
 	}
 
 	messages      = counter("messages", "Batches of requests written to sockets.")

@@ -4,8 +4,6 @@
 // as if nobody had written, so only something other than the disk can tell. A drive therefore keeps a
 // checksum of each version that it has swapped in, and shows one that differs as it shows a bad sector.
 //
-// A version can also carry a note, for fabric.Lookup. The next version starts without one.
-//
 // Nothing is ever evicted, and nothing is durable. A restart ends the drive's incarnation, and with
 // it all that its users have concluded from this memory.
 package versions
@@ -27,7 +25,7 @@ type Memory struct {
 
 // An entry is zero if nothing is known of its page.
 type entry struct {
-	sum, note uint32
+	sum uint32
 }
 
 // sumOf is never 0. It is no CRC, which would be the same for all versions that end in their own.
@@ -65,22 +63,6 @@ func (m *Memory) Check(read []byte, offset int64) {
 			}
 		}
 	}
-}
-
-// SetNote is for a version that its page has just been seen to hold. A lower note does not replace a higher.
-func (m *Memory) SetNote(version fabric.Patch, note uint32) {
-	e := m.remember(version)
-	e.note = max(e.note, note)
-}
-
-// Vouch returns the outcome of a Lookup that has not matched. Check keeps any other version than the noted one from being read.
-func (m *Memory) Vouch(offset int64, note uint32) error {
-	for _, e := range m.within(offset, offset+1) {
-		if e.note == note {
-			return fabric.ErrMismatch
-		}
-	}
-	return fabric.ErrUnnoted
 }
 
 // versionIn returns the version that starts at the given place in data, or nil unless all of it is there.
