@@ -41,6 +41,10 @@ const Columns Feature = "columns"
 // newFeatures says when it is off. See journal/bugs/pub1-missing-snapshot-lists-as-empty.md.
 const SnapshotMarkers Feature = "snapshot-markers"
 
+// OneCopy lets a lookup read one copy of a page, the quickest, in place of all three. Every session must then keep the rule in fence.go.
+// newFeatures says when it is off. See journal/design/one-copy-lookups.md, which has what it gains.
+const OneCopy Feature = "one-copy"
+
 // newFeatures lists those that this build can do without, the oldest first. Add each at the end.
 //
 // An upgraded cluster has them off, so that its nodes can go back to the last release. Each one's comment
@@ -52,6 +56,7 @@ var newFeatures = []Feature{
 	HungDrives,
 	Columns,
 	SnapshotMarkers,
+	OneCopy,
 }
 
 // knownFeatures only grows, so its length is all that a session need tell the others.
@@ -128,6 +133,9 @@ func enable(features []Feature, remedy string) Change {
 		}
 		if slices.Contains(missing, LateResends) {
 			d.LateResendsFrom = s.Now().UTC()
+		}
+		if slices.Contains(missing, OneCopy) {
+			d.Fenced = d.Epoch
 		}
 		d.Features = slices.Concat(d.Features, missing)
 		return nil
