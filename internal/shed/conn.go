@@ -12,11 +12,14 @@ type Conn struct {
 	host, local netip.Addr
 	opened      time.Time
 	isLeaving   atomic.Bool
+	awaited     atomic.Int32 // see AwaitClient
 
 	// These are under the shedder's lock.
-	transfers int
-	wasBusy   bool
-	exit      Exit
+	// clientsShare is the share of the latest looks at which the wait was the client's.
+	clientsShare float64
+	transfers    int
+	wasBusy      bool
+	exit         Exit
 }
 
 // An Exit is a protocol's way to make a connection's client go elsewhere.
@@ -86,6 +89,21 @@ func (c *Conn) End() {
 func (c *Conn) Count(bytes int) {
 	if c != nil {
 		c.shedder.moved.Add(int64(bytes))
+	}
+}
+
+// AwaitClient says that the front-end could go on with a transfer, if the client sent or took its bytes.
+// That lasts until ClientHasMoved is called.
+func (c *Conn) AwaitClient() {
+	if c != nil {
+		c.awaited.Add(1)
+	}
+}
+
+// ClientHasMoved ends what AwaitClient began.
+func (c *Conn) ClientHasMoved() {
+	if c != nil {
+		c.awaited.Add(-1)
 	}
 }
 

@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"context"
+
 	"shoal/internal/bufpool"
 	"shoal/internal/flow"
 )
@@ -34,6 +36,7 @@ type slot struct {
 	seated bool // in its connection's seat, and so not charged to the budget
 	share  flow.Share
 
+	isTaken      bool // see conn.takeLarge
 	afterSilence bool // see conn.date
 }
 
@@ -65,7 +68,7 @@ func shareFor(requestRoom, replyRoom int) flow.Share {
 // admit waits until the connection and the budget can afford a call.
 // One small call at a time takes the connection's seat, and so gets by even when
 // transfers have used up the budget. A stranger's call always takes the seat.
-func (c *conn) admit(requestRoom, replyRoom int) (_ *slot, err error) {
+func (c *conn) admit(ctx context.Context, requestRoom, replyRoom int) (_ *slot, err error) {
 	size := freeSlots.Size(requestRoom + replyRoom)
 	share := shareFor(requestRoom, replyRoom)
 	if share != flow.Short {
@@ -76,12 +79,12 @@ func (c *conn) admit(requestRoom, replyRoom int) (_ *slot, err error) {
 			}
 		}()
 	}
-	if err := c.window.Acquire(c.reading, connCost(size)); err != nil {
+	if err := c.window.Acquire(ctx, connCost(size)); err != nil {
 		return nil, err
 	}
 	seated := (size == bufferSizes[0] || c.stranger) && c.seatTaken.CompareAndSwap(false, true)
 	if !seated {
-		if err := c.memory.Acquire(c.reading, share, cost(size)); err != nil {
+		if err := c.memory.Acquire(ctx, share, cost(size)); err != nil {
 			c.window.Release(connCost(size))
 			return nil, err
 		}
@@ -103,6 +106,11 @@ func (c *conn) release(s *slot) {
 	}
 	if s.share != flow.Short {
 		c.shed.End()
+	}
+	if s.isTaken {
+		s.isTaken = false
+		c.largeCalls.Add(-1)
+		c.stopIfDrained()
 	}
 	s.conn, s.Reply, s.Ticket = nil, nil, nil
 	freeSlots.Put(size, s)

@@ -61,7 +61,7 @@ func (f *fixture) showsRights(context.Context, netip.AddrPort, xdr.Decoder) bool
 }
 
 func payload(procedure uint32, args xdr.Decoder) int {
-	if procedure == procEcho || procedure == procFetch {
+	if procedure == procEcho || procedure == procFetch || procedure == procWait {
 		return int(args.UpTo(MaxPayload))
 	}
 	return 0

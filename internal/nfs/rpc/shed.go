@@ -1,20 +1,32 @@
 package rpc
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"time"
 
+	"shoal/internal/flow"
 	"shoal/internal/pace"
 	"shoal/internal/shed"
 )
 
-// A connection that is shed reads no more, not even the rest of a call. It answers every call that it has read, and
-// then closes. So what its client sends again elsewhere has never been served, and nothing is left here to land later.
+// A connection that is shed takes no more large calls: it reads past them, so that the small ones behind need not wait.
+// It drops the large reads that it has not begun to answer, since those change nothing. Once its other large calls have
+// been answered it reads no more, answers the small ones, and closes.
+// So a change that its client sends again elsewhere has never been served, and nothing is left here to land later.
 // No time limit cuts that short, however slowly the client reads: libnfs never recovers from a break in mid-reply.
 //
 // A native mount has connections to all the front-ends, and chooses among them itself. It would take a close for a failure.
 
-// moveLimit is how long a connection waits for its address to move.
-const moveLimit = 5 * time.Second
+const (
+	// moveLimit is how long a connection waits for its address to move.
+	moveLimit = 5 * time.Second
+	// maxSkipped bounds the large calls that a client sends in vain.
+	maxSkipped = connBytes / MaxPayload
+)
+
+var errSkipped = errors.New("the call is left for another front-end")
 
 // ShedIf lets a connection be closed to shed it, if all its calls' credentials satisfy mayClose.
 // It must be called before any connection is served.
@@ -49,14 +61,63 @@ func (e closingExit) Way() shed.Way {
 }
 
 func (e closingExit) Leave() {
-	e.isShed.Store(true)
-	e.stopReading()
+	e.stopKeeping()
+	e.stopIfDrained()
 }
+
+func (c *conn) prepareToBeShed() {
+	keeping, stopKeeping := context.WithCancelCause(c.ctx)
+	admitting, stopAdmitting := context.WithCancel(c.reading)
+	c.keeping, c.admitting = keeping, admitting
+	c.stopKeeping = func() {
+		stopKeeping(errSkipped)
+		stopAdmitting()
+	}
+}
+
+func (c *conn) isShed() bool { return c.keeping.Err() != nil && context.Cause(c.keeping) == errSkipped }
+
+func (c *conn) stopIfDrained() {
+	if c.isShed() && c.largeCalls.Load() == 0 {
+		c.stopReading()
+	}
+}
+
+// skip reads past the rest of a large call.
+func (c *conn) skip(record *recordReader) error {
+	if record.left >= largeRequest || !record.last {
+		c.skipped++
+	}
+	if c.skipped > maxSkipped {
+		c.stopReading()
+		return c.reading.Err()
+	}
+	return cmp.Or(record.discard(), errSkipped)
+}
+
+// takeLarge reports whether a large call that has been read is to be served.
+// It counts the call first, so that the connection cannot be found drained in between.
+func (c *conn) takeLarge(s *slot) bool {
+	s.isTaken = true
+	c.largeCalls.Add(1)
+	return !c.isShed()
+}
+
+// contextOf returns that in which a call is served.
+func (c *conn) contextOf(s *slot) context.Context {
+	if s.share == flow.LargeReplies {
+		return c.keeping
+	}
+	return c.ctx
+}
+
+// drops reports whether a call is to get no answer.
+func (c *conn) drops(s *slot) bool { return s.share == flow.LargeReplies && c.isShed() }
 
 // awaitMove comes before the close. With no balancer, that would only bring the client back with new calls.
 // The move of its address ends the connection.
 func (c *conn) awaitMove() {
-	if c.isShed.Load() && !c.server.isBehindBalancer {
+	if c.isShed() && !c.server.isBehindBalancer {
 		pace.Sleep(c.ctx, moveLimit)
 	}
 }
