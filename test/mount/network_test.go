@@ -2,6 +2,7 @@ package mount
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"io"
 	"net"
@@ -59,6 +60,10 @@ type network struct {
 	afterSetAttr atomic.Pointer[func()]
 	// afterRemove is the same for the next REMOVE.
 	afterRemove atomic.Pointer[func()]
+	// afterEachRemove is the same for every REMOVE, for as long as it is stored.
+	afterEachRemove atomic.Pointer[func()]
+	// afterCreate is as afterRename, for the next CREATE.
+	afterCreate atomic.Pointer[func()]
 	// afterLink is the same for the next LINK.
 	afterLink atomic.Pointer[func()]
 	// afterClone is the same for the next CLONE.
@@ -153,6 +158,9 @@ func (n *network) join(near net.Conn, frontend string) {
 				}
 			}
 			if program == nfsclient.ProgramNFS && procedure == procCreate {
+				if race := n.afterCreate.Swap(nil); race != nil {
+					raced.Store(word(call), *race)
+				}
 				if race := n.beforeCreate.Swap(nil); race != nil {
 					(*race)()
 				}
@@ -166,7 +174,7 @@ func (n *network) join(near net.Conn, frontend string) {
 				}
 			}
 			if program == nfsclient.ProgramNFS && procedure == procRemove {
-				if race := n.afterRemove.Swap(nil); race != nil {
+				if race := cmp.Or(n.afterRemove.Swap(nil), n.afterEachRemove.Load()); race != nil {
 					raced.Store(word(call), *race)
 				}
 				if race := n.beforeRemove.Swap(nil); race != nil {
