@@ -47,6 +47,9 @@ type creation struct {
 func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
+	if fs.isReadOnly {
+		return fuse.EROFS
+	}
 	if err := r.checkPath(r.nodeID); err != nil {
 		return r.status(err)
 	}

@@ -171,6 +171,11 @@ func (r *request) answerOwnLookup(name string, out *fuse.EntryOut) error {
 	if n == nil {
 		return nfsclient.ErrNoEnt
 	}
+	if r.isOfSaver() {
+		out.NodeId = n.id()
+		r.fs.fillIgnoredAttr(n, &out.Attr)
+		return nil
+	}
 	releaseWrites := n.releaseWrites.Load()
 	askedAt := time.Now()
 	attr, err := r.fs.refresh(r.ctx, n)

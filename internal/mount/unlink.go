@@ -131,10 +131,8 @@ func (r *request) answerLookupOfUnlink(name string, out *fuse.EntryOut) bool {
 		return false
 	}
 	if u.file != nil && fs.retainIfUnrivalled(u.file, at) {
-		fs.dropAttributes(u.file) // The kernel then ignores those of this reply, which may be old.
-		attr, _, _ := u.file.latest()
 		out.NodeId = u.file.id()
-		fs.fillAttr(u.file, attr, &out.Attr)
+		fs.fillIgnoredAttr(u.file, &out.Attr)
 		return true
 	}
 	out.NodeId = u.id // It has no node, and any later lookup of the name replaces it.

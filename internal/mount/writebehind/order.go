@@ -52,7 +52,7 @@ func (f *File) sendWaiting() {
 		earlier := blockEndingAt(f.blocks[:i], b.offset)
 		isStream := earlier != nil && earlier.isWhole() && b.isWhole()
 		switch {
-		case earlier == nil && slices.ContainsFunc(f.blocks[:i], b.liesBeyond):
+		case earlier == nil && slices.ContainsFunc(f.blocks[:i], b.waitsBeyond):
 			f.hurried = true
 		case earlier == nil || (isStream && earlier.end() <= f.knownSize):
 			f.startSending(b, nil)
@@ -89,9 +89,12 @@ func (b *block) liesBeyond(earlier *block) bool {
 	return earlier.extends && b.mayMakeHole() && b.offset >= earlier.end()
 }
 
+func (b *block) waitsBeyond(earlier *block) bool { return !earlier.isFilling && b.liesBeyond(earlier) }
+
+// blockEndingAt passes over those that are being filled.
 func blockEndingAt(blocks []*block, offset int64) *block {
 	for _, b := range slices.Backward(blocks) {
-		if b.end() == offset {
+		if b.end() == offset && !b.isFilling {
 			return b
 		}
 	}

@@ -2,6 +2,7 @@ package writebehind
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -47,6 +48,39 @@ func TestNoEarlyBlockOvertakesOneThatIsToldToTryAgain(t *testing.T) {
 	s.cluster.DeferWriteAt(memory.MaxBuffer)
 	s.write(len(s.model), (maxSending+1)*memory.MaxBuffer)
 	s.flushAndFindNoHole()
+}
+
+func TestRunsThatAreWrittenInTurnAreGathered(t *testing.T) {
+	const runs, length, piece = 3, 4 * memory.MaxBuffer, 32 << 10
+	s := newScene(t, 1)
+	for offset := 0; offset < length; offset += piece {
+		for run := range runs {
+			s.write(run*length+offset, piece)
+			s.mu.Lock()
+			s.timer.Stop() // It would send blocks that are slow to fill.
+			s.mu.Unlock()
+		}
+	}
+	s.flushAndCompare()
+	if calls, least := len(s.cluster.Writes()), runs*length/memory.MaxBuffer; calls > 2*least {
+		t.Errorf("%d MiB took %d WRITEs", least, calls)
+	}
+}
+
+func TestRunsThatMeetAndOverlapLandInOrder(t *testing.T) {
+	s := newScene(t, 2)
+	random := rand.New(s.random)
+	var ends [2 * maxFilling]int
+	for range 1000 {
+		end := &ends[random.IntN(1+random.IntN(len(ends)))]
+		if *end == 0 || random.IntN(20) == 0 {
+			*end = random.IntN(3 * memory.MaxBuffer)
+		}
+		size := 1 + random.IntN(8<<10)
+		s.write(*end, size)
+		*end += size
+	}
+	s.flushAndCompare()
 }
 
 func TestAnAwaitedWriteAcrossTheEndOfAMiBTakesOneCall(t *testing.T) {
