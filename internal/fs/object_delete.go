@@ -251,7 +251,7 @@ func (f *FS) survey(dir Ino) (survey, error) {
 		if s.stays = err == nil && !n.Prunable(); err != nil || s.stays {
 			return s, err
 		}
-		err = f.scanEntries(ctx, view, &n, 0, func(_, value []byte) bool {
+		err = scanEntries(view, &n, 0, func(_, value []byte) bool {
 			e := schema.DecodeEntry(value)
 			if s.stays = e.Ino != 0; !s.stays && !e.Prunes {
 				s.lastRemoval = max(s.lastRemoval, e.Written)
@@ -422,7 +422,7 @@ func (f *FS) holdsKeys(ctx context.Context, view *txn.View, dir *schema.Inode, m
 		return f.holdsKeys(ctx, view, &n, mayGo, levels-1)
 	}
 	var failure error
-	err := f.scanEntries(ctx, view, dir, 0, func(_, value []byte) bool {
+	err := scanEntries(view, dir, 0, func(_, value []byte) bool {
 		occupied, failure = counts(schema.DecodeTarget(value))
 		return !occupied && failure == nil
 	})

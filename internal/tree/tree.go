@@ -315,6 +315,23 @@ func (t *Tree) Hint(ctx context.Context, key []byte) (l Leaf, fresh bool, err er
 	return p.leaf(), p.fresh, err
 }
 
+// Hinted is Hint, but sends nothing. It fails unless hints alone lead to the leaf.
+func (t *Tree) Hinted(key []byte) (_ Leaf, isFound bool) {
+	at := target{key: key}
+	p := t.hinted(rootPointer)
+	for p.alive() && p.level() > 0 {
+		i := p.route(at)
+		if i < 0 {
+			return Leaf{}, false
+		}
+		p = t.hinted(p.child(i))
+		for p.alive() && len(p.high()) > 0 && bytes.Compare(key, p.high()) >= 0 {
+			p = t.hinted(p.right())
+		}
+	}
+	return p.leaf(), p.holds(at, 0)
+}
+
 // Read returns the leaf that covers key, as it was at some time during the call.
 func (t *Tree) Read(ctx context.Context, key []byte) (Leaf, error) {
 	at := target{key: key, isReading: true}
