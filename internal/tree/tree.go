@@ -410,15 +410,29 @@ func (t *Tree) RaiseAbove(ctx context.Context, key []byte, floor uint64) (Leaf, 
 // called many times, must not block, and must not keep the leaf. An error means
 // that nothing was changed, unless the session has ended.
 func (t *Tree) Apply(ctx context.Context, first, last []byte, decide func(Leaf) ([]Record, error)) error {
-	return t.apply(ctx, first, last, decide, false)
+	return t.apply(ctx, first, last, decide, parting)
+}
+
+// ApplyInPassing is Apply for records that are unlikely to be changed again soon. Lost races do not split their leaf.
+func (t *Tree) ApplyInPassing(ctx context.Context, first, last []byte, decide func(Leaf) ([]Record, error)) error {
+	return t.apply(ctx, first, last, decide, passing)
 }
 
 // ApplyAndRaise is Apply, and if it changes anything, also Raise in the same CAS.
 func (t *Tree) ApplyAndRaise(ctx context.Context, first, last []byte, decide func(Leaf) ([]Record, error)) error {
-	return t.apply(ctx, first, last, decide, true)
+	return t.apply(ctx, first, last, decide, raising)
 }
 
-func (t *Tree) apply(ctx context.Context, first, last []byte, decide func(Leaf) ([]Record, error), raise bool) error {
+// A manner is that of Apply, ApplyInPassing or ApplyAndRaise.
+type manner uint8
+
+const (
+	parting manner = iota
+	passing
+	raising
+)
+
+func (t *Tree) apply(ctx context.Context, first, last []byte, decide func(Leaf) ([]Record, error), how manner) error {
 	var refusal error
 	tries := 0
 	_, err := t.edit(ctx, target{key: first}, 0, func(n node) verdict {
@@ -430,11 +444,12 @@ func (t *Tree) apply(ctx context.Context, first, last []byte, decide func(Leaf) 
 			return verdict{}
 		}
 		v := n.try(changes...)
-		if raise && v.changed {
+		if how == raising && v.changed {
 			n.raiseBarrierAbove(0)
 		}
 		tries++
-		if tries > contendedAfter && v.changed && bytes.Equal(first, last) && !t.IsShared(first) {
+		isContended := tries > contendedAfter && how != passing
+		if isContended && v.changed && bytes.Equal(first, last) && !t.IsShared(first) {
 			v.cuts = n.inside(t.betweenUnits(n, [][]byte{bytes.Clone(first)}), 1)
 		}
 		return v

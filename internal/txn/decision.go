@@ -125,7 +125,7 @@ func (db *DB) carryOut(ctx context.Context, decisions []*decision) error {
 
 // forget drops the decision of a transaction that has no intents left.
 func (db *DB) forget(ctx context.Context, anchor []byte, t id) error {
-	return db.tree.Apply(ctx, anchor, anchor, func(leaf tree.Leaf) ([]tree.Record, error) {
+	return db.tree.ApplyInPassing(ctx, anchor, anchor, func(leaf tree.Leaf) ([]tree.Record, error) {
 		d, err := decisionIn(anchor, leaf.Get(anchor))
 		if d == nil || d.id != t {
 			return nil, err
