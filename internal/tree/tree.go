@@ -14,6 +14,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -317,19 +318,49 @@ func (t *Tree) Hint(ctx context.Context, key []byte) (l Leaf, fresh bool, err er
 
 // Hinted is Hint, but sends nothing. It fails unless hints alone lead to the leaf.
 func (t *Tree) Hinted(key []byte) (_ Leaf, isFound bool) {
-	at := target{key: key}
+	p := t.findHinted(key, 0)
+	return p.leaf(), p.holds(target{key: key}, 0)
+}
+
+// findHinted is find, but sends nothing. Where hints end, it returns a place that does not hold the key.
+func (t *Tree) findHinted(key []byte, level int) place {
 	p := t.hinted(rootPointer)
-	for p.alive() && p.level() > 0 {
-		i := p.route(at)
+	for p.alive() && p.level() > level {
+		i := p.route(target{key: key})
 		if i < 0 {
-			return Leaf{}, false
+			return place{}
 		}
 		p = t.hinted(p.child(i))
 		for p.alive() && len(p.high()) > 0 && bytes.Compare(key, p.high()) >= 0 {
 			p = t.hinted(p.right())
 		}
 	}
-	return p.leaf(), p.holds(at, 0)
+	return p
+}
+
+// Runs divides keys into runs [from, to) that probably share a leaf. It judges by hints of the leaves' parents,
+// and sends nothing. A key for which it has none is a run by itself.
+func (t *Tree) Runs(keys [][]byte) iter.Seq2[int, int] {
+	leafOf := func(key []byte) pointer {
+		switch p := t.findHinted(key, 1); {
+		case p.holds(target{key: key}, 1):
+			return p.child(p.route(target{key: key}))
+		case p.alive() && p.level() == 0:
+			return p.pointer
+		}
+		return pointer{}
+	}
+	return func(yield func(from, to int) bool) {
+		for from, to := 0, 0; from < len(keys); from = to {
+			leaf := leafOf(keys[from])
+			for to++; to < len(keys) && leaf != (pointer{}) && leafOf(keys[to]) == leaf; {
+				to++
+			}
+			if !yield(from, to) {
+				return
+			}
+		}
+	}
 }
 
 // Read returns the leaf that covers key, as it was at some time during the call.

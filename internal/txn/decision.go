@@ -114,12 +114,18 @@ func (db *DB) isFinished(t id) bool {
 
 // carryOut resolves whatever intents some decisions still have.
 func (db *DB) carryOut(ctx context.Context, decisions []*decision) error {
-	errs := make([]error, len(decisions))
-	sideBySide(len(decisions), func(i int) {
-		if d := decisions[i]; !db.isFinished(d.id) {
-			errs[i] = db.resolve(ctx, d.id, committed, d.keys)
+	var parts []decision
+	for _, d := range decisions {
+		if db.isFinished(d.id) {
+			continue
 		}
-	})
+		// Otherwise it would take a read of the first key's leaf to learn that they are apart.
+		for from, to := range db.tree.Runs(d.keys) {
+			parts = append(parts, decision{id: d.id, keys: d.keys[from:to]})
+		}
+	}
+	errs := make([]error, len(parts))
+	sideBySide(len(parts), func(i int) { errs[i] = db.resolve(ctx, parts[i].id, committed, parts[i].keys) })
 	return errors.Join(errs...)
 }
 
