@@ -95,7 +95,7 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 			return nil
 		}
 		// Most deletes leave a neighbour close by, and need not look further.
-		if occupied, err := f.hasNeighbour(ctx, deleted.key); occupied || err != nil {
+		if occupied, err := f.hasNeighbour(ctx, deleted); occupied || err != nil {
 			return translate(err)
 		}
 	}
@@ -195,20 +195,31 @@ func (f *FS) exportedDirs(ctx context.Context) (map[Ino]bool, error) {
 	return exported, translate(err)
 }
 
-// hasNeighbour reports whether a directory has a name near the given entry's.
-func (f *FS) hasNeighbour(ctx context.Context, key []byte) (found bool, err error) {
-	dir, _, _ := schema.ParseKey(key)
+// hasNeighbour reports whether a directory has had a name near a slot's, at some time since that was emptied.
+func (f *FS) hasNeighbour(ctx context.Context, emptied *slot) (found bool, err error) {
+	ctx = txn.WithoutRequest(ctx)
+	key, dir := emptied.key, emptied.dir
 	from := key
 	_, to := dir.Span(schema.EntryRecord)
 	if key[0] == keyspace.Lanes {
 		from = key[:schema.LaneKeySize]
 		to = keyspace.End(from)
 	}
-	err = f.db.Scan(txn.WithoutRequest(ctx), from, to, func(_, value []byte) bool {
+	untilAName := func(_, value []byte) bool {
 		ino, _ := schema.DecodeTarget(value)
 		found = ino != 0
 		return !found
-	})
+	}
+	// The commit has left a hint of its leaf. Whatever that shows beside the tombstone is no older.
+	guess := f.db.Guess(ctx)
+	value, err := guess.Get(key)
+	if err == nil && schema.DecodeEntry(value).Written > emptied.Written {
+		if guess.Scan(from, to, untilAName) == nil && found && guess.IsOfOneInstant() {
+			return true, nil
+		}
+	}
+	found = false
+	err = f.db.Scan(ctx, from, to, untilAName)
 	return found, err
 }
 

@@ -33,6 +33,9 @@ func (db *DB) Guess(ctx context.Context) *View {
 // Wanted returns a key in each leaf that a guess has used, or lacked.
 func (v *View) Wanted() [][]byte { return slices.Clip(v.guess.keys) }
 
+// IsOfOneInstant reports whether all that a guess has returned is from one value of one leaf, and was current together.
+func (v *View) IsOfOneInstant() bool { return !v.guess.isInexact && len(v.guess.keys) == 1 }
+
 // Confirms reports whether v would have returned just what a guess did, from the leaves that it holds.
 func (v *View) Confirms(guess *View) bool {
 	if guess.guess.isInexact || len(guess.leaves) != len(guess.guess.keys) {
