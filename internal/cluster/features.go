@@ -37,6 +37,10 @@ const HungDrives Feature = "hung-drives"
 // newFeatures says when it is off. See journal/design/columns.md, which has what it gains.
 const Columns Feature = "columns"
 
+// ChangeMarks has writers mark where they change a project that has snapshots, so that a diff reads only those places.
+// newFeatures says when it is off. See journal/design/change-marks.md, which has what it gains.
+const ChangeMarks Feature = "change-marks"
+
 // newFeatures lists those that this build can do without, the oldest first. Add each at the end.
 //
 // An upgraded cluster has them off, so that its nodes can go back to the last release. Each one's comment
@@ -47,6 +51,7 @@ var newFeatures = []Feature{
 	SnapshotAncestors,
 	HungDrives,
 	Columns,
+	ChangeMarks,
 }
 
 // knownFeatures only grows, so its length is all that a session need tell the others.

@@ -11,6 +11,7 @@ const (
 	HostNames     byte = 'h' // only earlier builds wrote and read these
 	Inodes        byte = 'i' // each inode, then its entries or extents
 	Lanes         byte = 'l' // the entries of wide directories
+	ChangeMarks   byte = 'm' // where records have changed since each snapshot
 	DirtyZones    byte = 'n' // where each session may have changed a project's usage
 	Tallies       byte = 'o' // each project's usage, by range of inodes
 	Projects      byte = 'p' // each project's settings and total usage
