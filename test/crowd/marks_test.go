@@ -18,6 +18,10 @@ func TestCheckpointsWithChangeMarks(t *testing.T) {
 		t.Skip("needs -cycle")
 	}
 	work := func(j *job) {
+		// Sessions make leaves for their marks once, after the first snapshot.
+		_, err := j.all[0].CreateSnapshot(j.Context(), j.top, "first")
+		j.Must(err)
+		time.Sleep(*forming)
 		for round := range *rounds {
 			before := j.counters()
 			_, err := j.all[0].CreateSnapshot(j.Context(), j.top, fmt.Sprint(round))
