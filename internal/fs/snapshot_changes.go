@@ -124,6 +124,9 @@ func (f *FS) changesByMarks(ctx context.Context, from, to Snapshot) (*Changes, e
 	return c, err
 }
 
+// From returns the first snapshot, whose ID is 0 if there is none.
+func (c *Changes) From() Snapshot { return c.from.Snapshot }
+
 // To returns the second snapshot.
 func (c *Changes) To() Snapshot { return c.to.Snapshot }
 
@@ -131,7 +134,7 @@ func (c *Changes) To() Snapshot { return c.to.Snapshot }
 // It must not be called concurrently.
 func (c *Changes) Next(ctx context.Context, at ChangeCursor) (ChangePage, error) {
 	page, err := c.next(ctx, at)
-	if err = cmp.Or(c.requireUndeleted(ctx), translate(err)); err != nil {
+	if err = cmp.Or(c.Confirm(ctx), translate(err)); err != nil {
 		return ChangePage{}, err
 	}
 	return page, nil
@@ -147,7 +150,8 @@ func (c *Changes) Each(ctx context.Context, visit func(ChangePage) error) (err e
 	return err
 }
 
-func (c *Changes) requireUndeleted(ctx context.Context) error {
+// Confirm fails with ErrStale if either snapshot has been deleted.
+func (c *Changes) Confirm(ctx context.Context) error {
 	if c.from.ID == 0 {
 		return c.f.requireUndeleted(ctx, c.to.Snapshot)
 	}

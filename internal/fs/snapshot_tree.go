@@ -36,6 +36,8 @@ func (f *FS) newPastTree(s Snapshot) *pastTree {
 
 func (t *pastTree) asOf(ctx context.Context) context.Context { return txn.AsOf(ctx, t.Cut) }
 
+func (t *pastTree) realm() Realm { return Realm{Project: t.Project, Dir: t.Project, Snapshot: t.ID} }
+
 // readInodes takes sorted numbers.
 func (t *pastTree) readInodes(ctx context.Context, inos []Ino) ([]schema.Inode, error) {
 	batches, err := parallel.Map(slices.Collect(slices.Chunk(inos, inodesAtOnce)), maxWalkers, func(batch []Ino) ([]schema.Inode, error) {
@@ -151,7 +153,7 @@ func (t *pastTree) followHints(ctx context.Context, inodes []schema.Inode) (map[
 // walk visits what is below a directory of the tree, one call at a time. It enters the directories for which visit returns true.
 func (t *pastTree) walk(ctx context.Context, top Ino, visit func(schema.NameIn, Ino) (bool, error)) error {
 	var mu sync.Mutex
-	return t.f.In(ctx, Realm{Project: t.Project, Dir: t.Project, Snapshot: t.ID}, func(ctx context.Context) error {
+	return t.f.In(ctx, t.realm(), func(ctx context.Context) error {
 		w := t.f.newWalker(ctx, Caller{})
 		w.unlisted = func(err error) error { return err }
 		w.enter = func(parent Ino, e DirEntry) (bool, error) {
