@@ -37,6 +37,10 @@ const HungDrives Feature = "hung-drives"
 // newFeatures says when it is off. See journal/design/columns.md, which has what it gains.
 const Columns Feature = "columns"
 
+// SnapshotMarkers has every marker of an S3 listing name its snapshot. An earlier build would take that for a part of the key.
+// newFeatures says when it is off. See journal/bugs/pub1-missing-snapshot-lists-as-empty.md.
+const SnapshotMarkers Feature = "snapshot-markers"
+
 // ChangeMarks has writers mark where they change a project that has snapshots, so that a diff reads only those places.
 // newFeatures says when it is off. See journal/design/change-marks.md, which has what it gains.
 const ChangeMarks Feature = "change-marks"
@@ -51,6 +55,7 @@ var newFeatures = []Feature{
 	SnapshotAncestors,
 	HungDrives,
 	Columns,
+	SnapshotMarkers,
 	ChangeMarks,
 }
 
