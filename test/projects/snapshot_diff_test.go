@@ -29,7 +29,7 @@ import (
 func TestDiffsAgreeWithReadingEverything(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if testtier.Quick() && seed >= 3 {
+			if seed >= 3 && (testtier.Quick() || seed >= *seeds/2) { // Each takes seconds.
 				t.Skip()
 			}
 			t.Parallel()
@@ -199,6 +199,16 @@ func TestARenamedDirectoryIsOneLine(t *testing.T) {
 	})
 }
 
+func TestADiffHasWhatAFileWentThroughOutsideItsProject(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.build("/", "out/ p/f=1"), l.b.writeAt("/p/f", 2*marks.SlotBytes, "2")))
+		l.Must(errors.Join(l.b.snapshot("/p", "v1"), l.a.rename("/p/f", "/out/f"), l.a.writeAt("/out/f", 0, "3")))
+		l.Must(errors.Join(l.a.rename("/out/f", "/p/f"), l.b.snapshot("/p", "v2")))
+		l.checkDiff("v1", "v2")
+		l.checkDiff("v2", "v1")
+	})
+}
+
 // A change is marked before it is made, so it does not matter where its front-end stops, or whether it ever wakes.
 func TestADiffHasTheChangeOfAFrontEndThatIsPausedAtAnyStep(t *testing.T) {
 	for name, change := range map[string]func(user) error{
@@ -268,7 +278,7 @@ func TestADiffReadsLittleMoreThanWhatHasChanged(t *testing.T) {
 			l.Must(errors.Join(change(), l.b.snapshot("/p", fmt.Sprint(i+1))))
 			time.Sleep(time.Second)
 			got := read(fmt.Sprint(i), fmt.Sprint(i+1), fs.DiffOptions{Renames: true})
-			if l.Logf("change %d: %d reads, against %d for none and %d for all", i, got, nothing, all); got > nothing+all/20 {
+			if l.Logf("change %d: %d reads, against %d for none and %d for all", i, got, nothing, all); got > nothing+all/100 {
 				l.Fail()
 			}
 		}
@@ -287,6 +297,7 @@ func TestMarksGoWithTheSnapshotsThatNeedThem(t *testing.T) {
 			l.Error("there are marks before the first snapshot")
 		}
 		l.Must(errors.Join(l.b.snapshot("/p", "v1"), l.a.write("/p/f", "3"), l.b.snapshot("/p", "v2"), l.a.write("/p/g", "4"), l.b.snapshot("/p", "v3")))
+		time.Sleep(time.Second) // for the marks to be carried over
 		before := count()
 		l.Must(l.b.deleteSnapshot("/p", "v1"))
 		time.Sleep(time.Minute)

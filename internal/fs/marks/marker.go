@@ -155,7 +155,7 @@ func (k *Marker) note(p *period, project schema.Ino, place Span) (first func() e
 	defer k.mu.Unlock()
 	m := k.open[s]
 	if m == nil {
-		return func() error { return k.once(s, func(ctx context.Context) error { return k.openMark(ctx, s) }) }
+		return func() error { return k.openMark(s, time.Now()) }
 	}
 	m.lastUsed = time.Now()
 	if _, isNoted := m.noted[place]; !isNoted {
@@ -197,7 +197,11 @@ func (k *Marker) learnPeriod() error {
 	})
 }
 
-func (k *Marker) openMark(ctx context.Context, s subject) error {
+func (k *Marker) openMark(s subject, lastUsed time.Time) error {
+	return k.once(s, func(ctx context.Context) error { return k.writeOpenMark(ctx, s, lastUsed) })
+}
+
+func (k *Marker) writeOpenMark(ctx context.Context, s subject, lastUsed time.Time) error {
 	k.mu.Lock()
 	isOpen, isCrowded := k.open[s] != nil, k.isCrowded()
 	k.mu.Unlock()
@@ -217,7 +221,7 @@ func (k *Marker) openMark(ctx context.Context, s subject) error {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.open[s] = &openMark{mark: m, noted: map[Span]struct{}{}, lastUsed: time.Now()}
+	k.open[s] = &openMark{mark: m, noted: map[Span]struct{}{}, lastUsed: lastUsed}
 	return nil
 }
 
@@ -228,13 +232,28 @@ func (k *Marker) Tend(ctx context.Context) error {
 	if k.session.Map().Cut == 0 {
 		return nil
 	}
-	if err := cmp.Or(k.learnPeriod(), k.narrowDue(ctx)); err != nil {
+	if err := cmp.Or(k.learnPeriod(), k.carryOver(), k.narrowDue(ctx)); err != nil {
 		return err
 	}
 	if len(k.period.Load().projects) > 0 && !k.hasLeaf.Swap(true) {
 		_ = k.db.Cut(ctx, shardKey(k.session.ID())) // It only adds speed.
 	}
 	return nil
+}
+
+// carryOver opens marks in a new period for the zones that are in use, so that a checkpoint after a snapshot waits for none.
+func (k *Marker) carryOver() error {
+	p := k.period.Load()
+	lastUsed := map[subject]time.Time{}
+	k.mu.Lock()
+	for s, m := range k.open {
+		isStillMarked := p.projects[s.project] || (s.project == anyProject && len(p.projects) > 0)
+		if s.since != p.since && isStillMarked && len(lastUsed) < maxParallel {
+			lastUsed[subject{p.since, s.project, s.zone}] = m.lastUsed
+		}
+	}
+	k.mu.Unlock()
+	return parallel.Each(slices.Collect(maps.Keys(lastUsed)), maxParallel, func(s subject) error { return k.openMark(s, lastUsed[s]) })
 }
 
 func (k *Marker) narrowDue(ctx context.Context) error {
