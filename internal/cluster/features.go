@@ -37,6 +37,10 @@ const HungDrives Feature = "hung-drives"
 // newFeatures says when it is off. See journal/design/columns.md, which has what it gains.
 const Columns Feature = "columns"
 
+// WorkLists has sessions record where they leave garbage, which then goes within minutes in a namespace of any size.
+// newFeatures says when it is off. See journal/design/work-list.md.
+const WorkLists Feature = "work-lists"
+
 // newFeatures lists those that this build can do without, the oldest first. Add each at the end.
 //
 // An upgraded cluster has them off, so that its nodes can go back to the last release. Each one's comment
@@ -47,6 +51,7 @@ var newFeatures = []Feature{
 	SnapshotAncestors,
 	HungDrives,
 	Columns,
+	WorkLists,
 }
 
 // knownFeatures only grows, so its length is all that a session need tell the others.

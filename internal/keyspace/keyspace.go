@@ -22,7 +22,8 @@ const (
 	Snapshots     byte = 'v' // each project's snapshots, by name
 	SnapshotNotes byte = 'w' // where each snapshot holds old versions of records
 	Pins          byte = 'x' // the files that clones read from
-	Locks         byte = 'y' // clients' locks on files; last, so that a lease anchors what it guards
+	Locks         byte = 'y' // clients' locks on files; after all that a lease can guard, so that it anchors that
+	WorkList      byte = 'z' // where there will be garbage, by the time at which it can go
 )
 
 // End returns the least key above all those that start with prefix, which must

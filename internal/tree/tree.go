@@ -81,6 +81,9 @@ func (l Leaf) ReadOnly() bool { return l.readOnly }
 
 func (l Leaf) pointer() pointer { return pointer{l.addr, l.n.birth()} }
 
+// Addr is the cell that the leaf was read from.
+func (l Leaf) Addr() cell.Addr { return l.addr }
+
 // Covers reports whether key belongs in this leaf.
 func (l Leaf) Covers(key []byte) bool { return l.n.covers(target{key: key}) }
 
