@@ -41,6 +41,10 @@ const Columns Feature = "columns"
 // newFeatures says when it is off. See journal/design/work-list.md.
 const WorkLists Feature = "work-lists"
 
+// Jobs lets the front-ends share the work on a whole tree. Without it, each such job runs on one machine.
+// newFeatures says when it is off. See journal/design/jobs.md, which has what it gains.
+const Jobs Feature = "jobs"
+
 // newFeatures lists those that this build can do without, the oldest first. Add each at the end.
 //
 // An upgraded cluster has them off, so that its nodes can go back to the last release. Each one's comment
@@ -52,6 +56,7 @@ var newFeatures = []Feature{
 	HungDrives,
 	Columns,
 	WorkLists,
+	Jobs,
 }
 
 // knownFeatures only grows, so its length is all that a session need tell the others.

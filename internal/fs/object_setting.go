@@ -123,6 +123,13 @@ func (f *FS) Setting(ctx context.Context, c Caller, bucket string, kind SettingK
 	return content, err
 }
 
+// SettingOf returns a bucket's setting, whose content is empty if there is none. It checks no permissions.
+func (f *FS) SettingOf(ctx context.Context, bucket Ino, kind SettingKind) (Setting, error) {
+	key := settingKey(kind, bucket)
+	value, err := f.db.Get(ctx, key)
+	return decodeSetting(key, value), translate(err)
+}
+
 // Settings returns all the settings of one kind. Some may be of buckets that have gone.
 func (f *FS) Settings(ctx context.Context, kind SettingKind) (settings []Setting, _ error) {
 	prefix := []byte{keyspace.Settings, byte(kind)}

@@ -321,7 +321,7 @@ func (c *Checker) checkOtherRecords(ctx context.Context) error {
 			c.add(Problem{Severity: Damaged, Fault: badRecord, Detail: err.Error()})
 		}
 	}
-	for _, first := range []byte{keyspace.AccessKeys, keyspace.Settings, keyspace.Uploads, keyspace.Snapshots, keyspace.SnapshotNotes, keyspace.Pins, keyspace.Locks, keyspace.WorkList} {
+	for _, first := range []byte{keyspace.AccessKeys, keyspace.Settings, keyspace.Uploads, keyspace.Snapshots, keyspace.SnapshotNotes, keyspace.Pins, keyspace.Locks, keyspace.WorkList, keyspace.Jobs} {
 		prefix := []byte{first}
 		err := c.DB.Salvage(ctx, prefix, keyspace.End(prefix), func(key, value []byte) bool {
 			if first == keyspace.AccessKeys { // The DB itself knows the other formats.

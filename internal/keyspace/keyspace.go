@@ -10,6 +10,7 @@ const (
 	Lingering     byte = 'g' // files without a name that may still be open, by session and time
 	HostNames     byte = 'h' // only earlier builds wrote and read these
 	Inodes        byte = 'i' // each inode, then its entries or extents
+	Jobs          byte = 'j' // long work that the front-ends share
 	Lanes         byte = 'l' // the entries of wide directories
 	DirtyZones    byte = 'n' // where each session may have changed a project's usage
 	Tallies       byte = 'o' // each project's usage, by range of inodes

@@ -59,3 +59,8 @@ func (db *DB) TidyLeaf(ctx context.Context, m *cluster.Map, key []byte, inspect 
 func (db *DB) MergeEmpty(ctx context.Context, from, to []byte) error {
 	return db.tree.MergeEmpty(ctx, from, to)
 }
+
+// Divide is tree.Tree.Divide.
+func (db *DB) Divide(ctx context.Context, from, to []byte, parts int) ([][]byte, error) {
+	return db.tree.Divide(ctx, from, to, parts)
+}

@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/cluster"
 	"shoal/internal/fs"
+	"shoal/internal/job"
 	"shoal/internal/keyspace"
 	"shoal/internal/project"
 )
@@ -130,7 +131,10 @@ func (a *accountant) finishAdoptions(ctx context.Context) (time.Duration, error)
 	var failures error
 	for _, id := range a.fs.Ledger().Remembered() {
 		if a.session.Owns(uint64(id)) {
-			failures = errors.Join(failures, a.fs.Adopt(ctx, fs.Ino(id)), a.fs.EndForewarning(ctx, fs.Ino(id)))
+			if err := a.fs.Adopt(ctx, fs.Ino(id)); !errors.Is(err, job.ErrCancelled) {
+				failures = errors.Join(failures, err)
+			}
+			failures = errors.Join(failures, a.fs.EndForewarning(ctx, fs.Ino(id)))
 		}
 	}
 	return adoptionPeriod, failures

@@ -1,0 +1,137 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// These bound what one call of Do or Serve has in progress: slices, goroutines that run steps besides, and calls by Each.
+	maxSlices     = 8
+	maxHelpers    = 16
+	maxOperations = 128
+
+	// A session looks for ranges every busyPoll while there are jobs, and for jobs every idlePoll.
+	idlePoll = time.Second
+	busyPoll = 250 * time.Millisecond
+	// claimGap lets a session see whether one range keeps it busy, before it takes another from the others.
+	claimGap = 50 * time.Millisecond
+)
+
+// A worker is one call of Do or Serve.
+type worker struct {
+	*Board
+	budget     *budget
+	helpers    *semaphore.Weighted
+	operations chan struct{} // a semaphore
+
+	slices     sync.WaitGroup
+	running    atomic.Int64
+	sliceEnded chan struct{}
+}
+
+func (b *Board) newWorker(ctx context.Context) *worker {
+	return &worker{
+		Board: b, budget: budgetOf(ctx), helpers: semaphore.NewWeighted(maxHelpers),
+		operations: make(chan struct{}, maxOperations), sliceEnded: make(chan struct{}, 1),
+	}
+}
+
+// hasCapacity reports whether another step would get anywhere. If not, its range is better left to other sessions.
+func (w *worker) hasCapacity() bool { return len(w.operations) < maxOperations && !w.budget.isSpent() }
+
+func (w *worker) wantsRange() bool {
+	running := w.running.Load()
+	return running == 0 || (running < maxSlices && w.hasCapacity())
+}
+
+// pause returns early when a slice ends.
+func (w *worker) pause(ctx context.Context, d time.Duration) {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-w.sliceEnded:
+	case <-ctx.Done():
+	}
+}
+
+// start works for a slice on a range that the session has claimed, in the background. A job that
+// has been stopped needs no other clearing up: each of its ranges counts as done.
+func (w *worker) start(ctx context.Context, h *header, s *savedRange, open Opener, fail func(error)) {
+	w.running.Add(1)
+	w.slices.Go(func() {
+		p := &piece{counts: s.counts}
+		var err error
+		if h.verdict == unstopped {
+			p = s.piece()
+			slice := &Slice{worker: w, header: h}
+			if slice.step, err = open(ctx, h.spec); err == nil {
+				err = slice.work(ctx, p)
+			}
+		}
+		refers := err != nil && ctx.Err() == nil
+		if err = errors.Join(err, w.giveBack(h, s, p, refers)); err != nil && ctx.Err() == nil {
+			fail(err)
+		}
+		w.running.Add(-1)
+		select {
+		case w.sliceEnded <- struct{}{}:
+		default:
+		}
+	})
+}
+
+// Serve does the session's share of all jobs, until ctx ends. It is for front-ends.
+func (b *Board) Serve(ctx context.Context) {
+	w := b.newWorker(ctx)
+	defer w.slices.Wait()
+	for ctx.Err() == nil {
+		pause, err := w.serveOne(ctx)
+		if err != nil && ctx.Err() == nil {
+			b.session.Logger().Error("could not take part in the cluster's jobs, and will try again", "error", err)
+			pause = idlePoll
+		}
+		w.pause(ctx, pause)
+	}
+}
+
+// serveOne starts a slice if it can, and returns how long to wait before the next.
+func (w *worker) serveOne(ctx context.Context) (time.Duration, error) {
+	if !w.isEnabled() || w.session.Serving() != nil {
+		return idlePoll, nil
+	}
+	if !w.wantsRange() {
+		return claimGap, nil
+	}
+	headers, err := w.readHeaders(ctx)
+	if err != nil {
+		return 0, err
+	}
+	pause := idlePoll
+	// Each job is as likely to come first, so a large one holds up no others.
+	first := w.session.Random() % uint64(max(len(headers), 1))
+	for _, h := range append(headers[first:], headers[:first]...) {
+		open, isDefined := w.openers.Load(h.kind)
+		if h.hasEnded() || !isDefined {
+			continue
+		}
+		pause = busyPoll
+		s, claimErr := w.claim(ctx, h, h.verdict != unstopped)
+		if s != nil {
+			w.start(ctx, h, s, open.(Opener), func(err error) {
+				if !errors.Is(err, ErrRefer) {
+					w.session.Logger().Warn("a part of a job failed, and is left to whoever began it", "job", h.id, "kind", h.kind, "error", err)
+				}
+			})
+			return claimGap, nil
+		}
+		err = errors.Join(err, claimErr)
+	}
+	return pause, err
+}
