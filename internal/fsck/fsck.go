@@ -360,14 +360,11 @@ func (c *Checker) checkUsage(ctx context.Context, census *fs.Census) error {
 }
 
 func (c *Checker) checkData(ctx context.Context, census *fs.Census) error {
-	const unit = "segments of data"
-	c.reach(Progress{Unit: unit})
-	var problems []stripe.Problem
+	problems, err := c.checkSegments(ctx)
 	var files []fs.Ino
-	err := c.Data.Check(ctx, c.FS.Index(), func(p stripe.Problem) {
-		problems = append(problems, p)
+	for _, p := range problems {
 		files = append(files, fs.Ino(p.Piece.File))
-	}, func(done, of int) { c.reach(Progress{unit, done, of}) })
+	}
 
 	c.reach(Progress{Unit: "records, for the names of damaged files"})
 	shared, sharedErr := c.findSharedFaults(ctx, problems)

@@ -21,8 +21,13 @@ var errBegunByAnother = errors.New("another session has begun the job")
 // and is acted on, some session must call Do again. Two callers may each work on it for a slice before they meet.
 func (b *Board) Do(ctx context.Context, j Job) (Result, error) {
 	w := b.newWorker(ctx)
+	if j.IsAlone {
+		p := &piece{cursor: j.Start}
+		_, err := w.begin(ctx, &j, p, nil)
+		return Result{Counts: p.counts}, err
+	}
 	for {
-		h, err := b.readHeader(ctx, j.id())
+		h, err := b.readHeader(ctx, j.ID())
 		if err != nil {
 			return Result{}, err
 		}
@@ -62,12 +67,12 @@ func (b *Board) Do(ctx context.Context, j Job) (Result, error) {
 
 // begin works on a job in memory. If a slice does not finish it, it saves the job in place of the former header, and returns the new one.
 func (w *worker) begin(ctx context.Context, j *Job, p *piece, former *header) (*header, error) {
-	s := &Slice{worker: w, step: j.Step, unsaved: new(sync.Map)}
+	s := &Slice{worker: w, step: j.Step, unsaved: new(sync.Map), isAlone: j.IsAlone}
 	for {
 		if err := s.work(ctx, p); err != nil || p.isDone() {
 			return nil, err
 		}
-		h := &header{id: j.id(), run: w.session.Random(), kind: j.Kind, spec: j.Spec, subject: j.Subject(), began: w.session.Now()}
+		h := &header{id: j.ID(), run: w.session.Random(), kind: j.Kind, spec: j.Spec, subject: j.Subject(), began: w.session.Now()}
 		if j.IsAttended {
 			h.attendant = w.session.ID()
 		}

@@ -35,7 +35,8 @@ type ID uint64
 
 func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 
-func (j *Job) id() ID {
+// ID returns the name by which List shows the job.
+func (j *Job) ID() ID {
 	sum := sha256.Sum256(codec.Writer(nil).String(string(j.Kind)).Bytes(j.Spec))
 	return ID(binary.BigEndian.Uint64(sum[:]))
 }

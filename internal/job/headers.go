@@ -99,7 +99,7 @@ func (b *Board) Tend(ctx context.Context) error {
 		isOrphan := h.attendant != 0 && b.session.Map().Evicted(h.attendant)
 		isAwaited := h.attendant != 0 && !isOrphan
 		lasts := endLasts
-		if h.verdict == cancelled {
+		if h.verdict == cancelled || isAwaited { // An outage may keep its caller from seeing the end.
 			lasts = CancelLasts
 		}
 		switch {
@@ -107,7 +107,7 @@ func (b *Board) Tend(ctx context.Context) error {
 			if stopErr := b.stop(ctx, h, failed, "the command that began it has ended"); !errors.Is(stopErr, ErrNotRunning) {
 				err = errors.Join(err, stopErr)
 			}
-		case h.hasEnded() && !isAwaited && b.session.Now().Sub(h.ended) > lasts:
+		case h.hasEnded() && b.session.Now().Sub(h.ended) > lasts:
 			err = errors.Join(err, b.forget(ctx, h))
 		}
 	}

@@ -51,6 +51,8 @@ type Job struct {
 	Step Step
 	// IsAttended stops the job when the caller's ctx or session ends. No other caller may share such a job.
 	IsAttended bool
+	// IsAlone keeps all the work with the caller, which then neither reads nor writes any record of a job.
+	IsAlone bool
 	// OverridesCancel begins the job even if it was cancelled less than CancelLasts ago.
 	OverridesCancel bool
 }

@@ -3,6 +3,7 @@ package job
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -50,12 +51,13 @@ type Slice struct {
 	// header is nil while the job has no records. Its memos are then in unsaved.
 	header    *header
 	unsaved   *sync.Map
+	isAlone   bool
 	began     time.Time
 	hasFailed atomic.Bool
 }
 
 func (s *Slice) isOver() bool {
-	return s.hasFailed.Load() || (time.Since(s.began) >= sliceTime && s.maySave())
+	return s.hasFailed.Load() || (time.Since(s.began) >= sliceTime && !s.isAlone && s.maySave())
 }
 
 // work advances a piece until it is done, or the slice is over. Even after an error, the piece says what is left.
@@ -71,6 +73,9 @@ func (s *Slice) advance(ctx context.Context, p *piece) error {
 				return err
 			}
 			progress, err := s.step(ctx, s, p.cursor)
+			if errors.Is(err, errPostponed) {
+				return nil
+			}
 			if err != nil {
 				s.hasFailed.Store(true)
 				return err
@@ -113,21 +118,40 @@ func (s *Slice) advanceAll(ctx context.Context, f *fork) error {
 	return err
 }
 
-// Each calls do with every item side by side, within the session's bounds and its Budget. Each call
-// costs so much. It goes on after a failure, and returns the first error. Calls of Each must not nest.
+var errPostponed = errors.New("the slice has ended while the step waited for its turn")
+
+// Each calls do with every item side by side, within the session's bounds and its budget. Each call costs so much.
+// It goes on after a failure, and returns the first error, which the step must return. Calls of Each must not nest.
+//
+// Steps take turns, and one whose turn comes too late is left to a later slice. Otherwise a slice would
+// last for as long as all the steps that it had begun, while other sessions had nothing to do.
 func Each[T any](ctx context.Context, s *Slice, items []T, cost Cost, do func(T) error) error {
+	if !s.turn.TryAcquire(1) {
+		if err := s.turn.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		if s.isOver() {
+			s.turn.Release(1)
+			return errPostponed
+		}
+	}
+	weight := int64(min(max(cost/ChangeCost, 1), maxOperations))
 	var calls errgroup.Group
+	var err error
 	for _, item := range items {
-		s.operations <- struct{}{}
+		if err = s.operations.Acquire(ctx, weight); err != nil {
+			break
+		}
 		calls.Go(func() error {
-			defer func() { <-s.operations }()
+			defer s.operations.Release(weight)
 			return s.Paying(ctx, cost, func() error { return do(item) })
 		})
 	}
-	return calls.Wait()
+	s.turn.Release(1)
+	return cmp.Or(calls.Wait(), err)
 }
 
-// Paying calls do. If clients have been waiting meanwhile, it then waits until the Budget allows for the cost.
+// Paying calls do. If clients have been waiting meanwhile, it then waits until the budget allows for the cost.
 func (s *Slice) Paying(ctx context.Context, cost Cost, do func() error) error {
 	clients := s.db.Foreground()
 	mark := clients.Mark()

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// These bound what one call of Do or Serve has in progress: slices, goroutines that run steps besides, and calls by Each.
+	// These bound what one call of Do or Serve has in progress: slices, goroutines that run steps besides, and
+	// calls by Each. One of those counts for as many as the ChangeCosts that it has.
 	maxSlices     = 8
 	maxHelpers    = 16
 	maxOperations = 128
@@ -28,7 +29,8 @@ type worker struct {
 	*Board
 	budget     *budget
 	helpers    *semaphore.Weighted
-	operations chan struct{} // a semaphore
+	turn       *semaphore.Weighted // of one, to begin operations
+	operations *semaphore.Weighted
 
 	slices     sync.WaitGroup
 	running    atomic.Int64
@@ -37,13 +39,19 @@ type worker struct {
 
 func (b *Board) newWorker(ctx context.Context) *worker {
 	return &worker{
-		Board: b, budget: budgetOf(ctx), helpers: semaphore.NewWeighted(maxHelpers),
-		operations: make(chan struct{}, maxOperations), sliceEnded: make(chan struct{}, 1),
+		Board: b, budget: budgetOf(ctx), helpers: semaphore.NewWeighted(maxHelpers), turn: semaphore.NewWeighted(1),
+		operations: semaphore.NewWeighted(maxOperations), sliceEnded: make(chan struct{}, 1),
 	}
 }
 
 // hasCapacity reports whether another step would get anywhere. If not, its range is better left to other sessions.
-func (w *worker) hasCapacity() bool { return len(w.operations) < maxOperations && !w.budget.isSpent() }
+func (w *worker) hasCapacity() bool {
+	if w.budget.isSpent() || !w.operations.TryAcquire(1) {
+		return false
+	}
+	w.operations.Release(1)
+	return true
+}
 
 func (w *worker) wantsRange() bool {
 	running := w.running.Load()
