@@ -177,7 +177,7 @@ func (t *treeJob) list(ctx context.Context, v *dirVisit) (forks [][]byte, hasEnd
 	if hasEnded {
 		return forks, true, nil
 	}
-	shares := v.shares(v.after - began)
+	shares := v.shares(v.after-began, forks != nil)
 	return append(forks, shares...), shares != nil, nil
 }
 
@@ -191,10 +191,14 @@ func (t *treeJob) subdir(v *dirVisit, e DirEntry) treeCursor {
 	return c
 }
 
-// shares divides what is left to list, given how many cookies a step gets through. It returns nil if that is little.
-func (c treeCursor) shares(perStep uint64) (cursors [][]byte) {
-	count := min((c.last-c.after)/perStep/stepsPerShare, (c.last-c.after)/cookiesPerLane, maxShares)
-	if count < 2 {
+// shares divides what is left to list, given how many cookies a step gets through. It returns nil if that is
+// little. After a step that has forked, a few more steps make a share too, so that they need not wait for the forks.
+func (c treeCursor) shares(perStep uint64, hasForked bool) (cursors [][]byte) {
+	wanted := (c.last - c.after) / perStep / stepsPerShare
+	count := min(wanted, (c.last-c.after)/cookiesPerLane, maxShares)
+	if hasForked && wanted < 2 {
+		count = 1
+	} else if count < 2 {
 		return nil
 	}
 	share := treeCursor{stage: toListShare, depth: c.depth, dir: c.dir, twin: c.twin, last: c.after, path: c.path}

@@ -153,9 +153,14 @@ func (f *FS) sweepSetting(ctx context.Context, key []byte) error {
 	})
 }
 
-// requireInForce makes tx depend on a setting's not having changed.
+// requireInForce makes tx depend on a setting's not having changed. It only watches
+// the record, since an intent there would let all of a bucket's expiries in one at a time.
 func (s Setting) requireInForce(tx *txn.Tx) error {
-	if !bytes.Equal(tx.Get(settingKey(s.Kind, s.Bucket)), s.encode()) {
+	key, encoded := settingKey(s.Kind, s.Bucket), s.encode()
+	isInForce := bytes.Equal(tx.Peek(key), encoded)
+	tx.HoldWatches()
+	tx.Watch(key, func(value []byte) bool { return bytes.Equal(value, encoded) == isInForce })
+	if !isInForce {
 		return ErrChanged
 	}
 	return nil

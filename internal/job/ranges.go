@@ -18,7 +18,7 @@ const (
 	maxClaimTries = 4
 	// Forks that have not been begun are saved in about so many records. One each would
 	// cost more than the work, where they are small directories.
-	recordsOfUnbegun = 4
+	recordsOfUnbegun = 8
 )
 
 var errTaken = errors.New("another session has the range")

@@ -77,7 +77,8 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [wide-directories](wide-directories.md) | Leaves that are there before the crowd comes |
 | [one-copy-lookups](one-copy-lookups.md) | What a lookup needs to read one copy safely, and why it must still hear from three drives. Modelled, not built |
 | [nursery](nursery.md) | A small PUT in one round trip: why the prototype was unsafe, and the rules that mend it. Modelled, not built |
-| [work-list](work-list.md) | Upkeep that follows change, and does not wait for the sweep. Not in use |
+| [work-list](work-list.md) | Upkeep that follows change, and does not wait for the sweep |
+| [jobs](jobs.md) | Work on a whole tree, which all front-ends share |
 | [fence-lists](fence-lists.md) | A rename fences the busy directories below it, so that their PUTs claim nothing |
 | [held-bytes](held-bytes.md) | A limit on the deleted data that a project's trash, snapshots and open files hold |
 | [usage](usage.md) | What each project uses, derived from its inodes and not counted |

@@ -1,16 +1,19 @@
 package crowd
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
 	"shoal/internal/fs"
 	"shoal/internal/keyspace"
 	"shoal/internal/lifecycle"
+	"shoal/internal/pace"
 	"shoal/internal/parallel"
 	"shoal/internal/project"
 	"shoal/test/stack"
@@ -66,9 +69,24 @@ func TestRatesOfJobs(t *testing.T) {
 		timed := func(what string, do func()) {
 			w.Idle(5 * time.Second)
 			began, before := time.Now(), c.counters()
+			watching, stop := context.WithCancel(ctx)
+			var workers []int
+			var watcher sync.WaitGroup
+			watcher.Go(func() {
+				for pace.Sleep(watching, time.Second) == nil {
+					list, _ := f.Jobs().List(watching)
+					workers = append(workers, 0)
+					for _, s := range list {
+						workers[len(workers)-1] += s.Workers
+					}
+				}
+			})
 			do()
+			stop()
+			watcher.Wait()
 			took := time.Since(began).Seconds()
-			t.Logf("%s: %.1f s, %.0f files/s; for each file %s", what, took, float64(*jobFiles)/took, c.counters().since(before).per(*jobFiles))
+			t.Logf("%s: %.1f s, %.0f files/s; for each file %s; workers by the second %v",
+				what, took, float64(*jobFiles)/took, c.counters().since(before).per(*jobFiles), workers)
 		}
 		timed("project add", func() {
 			_, err := f.AddProject(ctx, "/"+bucket, func(*project.Settings) {})
