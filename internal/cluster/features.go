@@ -37,6 +37,10 @@ const HungDrives Feature = "hung-drives"
 // newFeatures says when it is off. See journal/design/columns.md, which has what it gains.
 const Columns Feature = "columns"
 
+// SnapshotMarkers has every marker of an S3 listing name its snapshot. An earlier build would take that for a part of the key.
+// newFeatures says when it is off. See journal/bugs/pub1-missing-snapshot-lists-as-empty.md.
+const SnapshotMarkers Feature = "snapshot-markers"
+
 // WorkLists has sessions record where they leave garbage, which then goes within minutes in a namespace of any size.
 // newFeatures says when it is off. See journal/design/work-list.md.
 const WorkLists Feature = "work-lists"
@@ -55,6 +59,7 @@ var newFeatures = []Feature{
 	SnapshotAncestors,
 	HungDrives,
 	Columns,
+	SnapshotMarkers,
 	WorkLists,
 	Jobs,
 }
