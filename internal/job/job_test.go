@@ -31,7 +31,7 @@ type counting struct {
 	// visitTime is for one number, of which a session visits 128 at once.
 	visitTime time.Duration
 	// trouble, unless nil, is asked before each visit.
-	trouble func(f *stack.Frontend, number uint64) error
+	trouble func(*stack.Frontend) error
 
 	visits    []atomic.Int64
 	visitors  sync.Map // by session
@@ -85,7 +85,7 @@ func (c *counting) stepOn(f *stack.Frontend) job.Step {
 		return p, job.Each(ctx, s, numbers, job.ChangeCost, func(n uint64) error {
 			err := pace.Sleep(ctx, c.visitTime)
 			if err == nil && c.trouble != nil {
-				err = c.trouble(f, n)
+				err = c.trouble(f)
 			}
 			if err == nil {
 				c.visits[n].Add(1)
@@ -257,8 +257,9 @@ func TestAFailureIsMetByTheCaller(t *testing.T) {
 			play(t, clustertest.Options{}, func(c *counting) {
 				caller := c.Start()
 				c.serve()
-				c.trouble = func(f *stack.Frontend, n uint64) error {
-					if (failsEverywhere && n == c.size-1) || (!failsEverywhere && f != caller) {
+				began := time.Now()
+				c.trouble = func(f *stack.Frontend) error {
+					if (failsEverywhere && time.Since(began) > 5*time.Second) || (!failsEverywhere && f != caller) {
 						return errBroken
 					}
 					return nil

@@ -29,7 +29,7 @@ type bigLab struct {
 func playBig(t *testing.T, seed uint64, script func(*bigLab)) {
 	t.Parallel()
 	stack.Run(t, clustertest.Options{Seed: seed, Enclosures: 3, DriveSize: 1 << 30, Latency: 10 * time.Millisecond}, func(w *stack.World) {
-		l := &bigLab{lab: &lab{w, user{w.Start(), root}, user{w.Start(), root}}, tool: user{w.Start(), root}, want: contents{}}
+		l := &bigLab{lab: &lab{w, user{w.Start(), root}, user{w.Start(), root}}, tool: user{w.StartTool(), root}, want: contents{}}
 		l.Must(l.b.build("/", "p/ p/t/ p/t/flat/ p/t/links/"))
 		var paths []string
 		for d := range 40 {
@@ -52,6 +52,7 @@ func playBig(t *testing.T, seed uint64, script func(*bigLab)) {
 			l.want[otherName(p)] = l.want[p]
 		}
 		l.files = len(paths)
+		time.Sleep(5 * time.Second) // The mtime of a busy directory follows the clock.
 		l.a.WithUpkeep()
 		l.b.WithUpkeep()
 		script(l)
@@ -150,6 +151,7 @@ func TestASharedRemovalIsWholeAlthoughAFrontendFails(t *testing.T) {
 		l.awaitJob(fs.RemovalJob, isShared)
 		strike()
 		l.Must(l.tool.restore("/p/t"))
+		l.tool.Session.Close()
 		time.Sleep(15 * time.Second)
 		if got, err := l.b.readTree("/p/t"); err != nil || !maps.Equal(got, l.want) {
 			l.Fatalf("the restore has %d names, want %d, or other bytes (%v)", len(got), len(l.want), err)
