@@ -186,7 +186,9 @@ func (s *Shedder) shed(surplus, limit int) (asked int) {
 	defer s.mu.Unlock()
 	s.hosts.forgetOld()
 	var candidates []candidate
+	crowds := map[netip.Addr]int{}
 	for c := range s.busy {
+		crowds[c.host]++
 		switch {
 		case c.isLeaving.Load():
 			surplus--
@@ -199,7 +201,7 @@ func (s *Shedder) shed(surplus, limit int) (asked int) {
 	})
 	asked = max(min(surplus, limit, len(candidates)), 0)
 	for _, c := range candidates[:asked] {
-		s.hosts.noteLeaving(c.host)
+		s.hosts.noteLeaving(c.host, crowds[c.host])
 		c.leave()
 	}
 	return asked

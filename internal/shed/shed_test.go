@@ -254,6 +254,18 @@ func TestACrowdedFrontendDoesNotSetTheStall(t *testing.T) {
 	})
 }
 
+// Every arrival then looks like a connection that has come back.
+func TestClientsBehindOneProxyAreShedAllTheSame(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.slowThree()
+		w.addWriters(evenly, 0)
+		for _, writer := range w.writers {
+			writer.host = netip.AddrFrom4([4]byte{10, 2, 0, 1})
+		}
+		w.wantStall(t, evenedOut)
+	})
+}
+
 func TestAFrontendShedsWithinTwoSecondsOfSlowing(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.addWriters(evenly, 0)

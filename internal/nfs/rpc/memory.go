@@ -36,7 +36,7 @@ type slot struct {
 	seated bool // in its connection's seat, and so not charged to the budget
 	share  flow.Share
 
-	isTaken      bool // see conn.takeLarge
+	isOwed       bool // see conn.take
 	afterSilence bool // see conn.date
 }
 
@@ -107,11 +107,7 @@ func (c *conn) release(s *slot) {
 	if s.share != flow.Short {
 		c.shed.End()
 	}
-	if s.isTaken {
-		s.isTaken = false
-		c.largeCalls.Add(-1)
-		c.stopIfDrained()
-	}
+	c.settle(s)
 	s.conn, s.Reply, s.Ticket = nil, nil, nil
 	freeSlots.Put(size, s)
 	c.window.Release(connCost(size))

@@ -95,12 +95,29 @@ func (c *conn) skip(record *recordReader) error {
 	return cmp.Or(record.discard(), errSkipped)
 }
 
-// takeLarge reports whether a large call that has been read is to be served.
+// take reports whether a call that has been read is to be served.
 // It counts the call first, so that the connection cannot be found drained in between.
-func (c *conn) takeLarge(s *slot) bool {
-	s.isTaken = true
-	c.largeCalls.Add(1)
-	return !c.isShed()
+func (c *conn) take(s *slot) bool {
+	if s.isOwed = s.share != flow.LargeReplies; s.isOwed {
+		c.owed.Add(1)
+	}
+	if s.share == flow.LargeCalls {
+		c.largeCalls.Add(1)
+	}
+	return s.share == flow.Short || !c.isShed()
+}
+
+// settle undoes take, if that was called.
+func (c *conn) settle(s *slot) {
+	if !s.isOwed {
+		return
+	}
+	s.isOwed = false
+	if s.share == flow.LargeCalls {
+		c.largeCalls.Add(-1)
+		c.stopIfDrained()
+	}
+	c.owed.Done()
 }
 
 // contextOf returns that in which a call is served.
@@ -114,10 +131,18 @@ func (c *conn) contextOf(s *slot) context.Context {
 // drops reports whether a call is to get no answer.
 func (c *conn) drops(s *slot) bool { return s.share == flow.LargeReplies && c.isShed() }
 
-// awaitMove comes before the close. With no balancer, that would only bring the client back with new calls.
-// The move of its address ends the connection.
-func (c *conn) awaitMove() {
-	if c.isShed() && !c.server.isBehindBalancer {
+// closeAheadOfReads lets the client go as soon as it has had all its answers. A read that has been
+// dropped may take seconds to end, since it waits for the bytes that it has asked the enclosures for.
+//
+// With no balancer, a close would only bring the client back with new calls. The move of its address ends the connection.
+func (c *conn) closeAheadOfReads() {
+	c.owed.Wait()
+	if !c.server.isBehindBalancer {
 		pace.Sleep(c.ctx, moveLimit)
+	}
+	c.writing.Lock() // A large reply may have begun before the connection was shed.
+	defer c.writing.Unlock()
+	if half, ok := c.socket.(interface{ CloseWrite() error }); ok {
+		half.CloseWrite() // If that fails, so does linger's.
 	}
 }

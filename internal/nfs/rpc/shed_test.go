@@ -89,7 +89,8 @@ func TestAConnectionThatIsShedWaitsForNoLargeRead(t *testing.T) {
 	c.SetDeadline(time.Now().Add(time.Minute))
 	conn, _ := l.Accept()
 	go f.ServeConn(f.ctx, conn)
-	c.Write(record(message(1, procWait, MaxPayload)))
+	defer close(f.secondGate)
+	c.Write(record(message(1, procLinger, MaxPayload)))
 	c.Write(record(message(2, procWait, 0)))
 	for f.served.Load() < 2 {
 		time.Sleep(time.Millisecond)
