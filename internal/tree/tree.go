@@ -14,6 +14,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -80,6 +81,9 @@ func (p place) leaf() Leaf { return Leaf{p.node, p.addr, p.readOnly} }
 func (l Leaf) ReadOnly() bool { return l.readOnly }
 
 func (l Leaf) pointer() pointer { return pointer{l.addr, l.n.birth()} }
+
+// Addr is the cell that the leaf was read from.
+func (l Leaf) Addr() cell.Addr { return l.addr }
 
 // Covers reports whether key belongs in this leaf.
 func (l Leaf) Covers(key []byte) bool { return l.n.covers(target{key: key}) }
@@ -315,6 +319,53 @@ func (t *Tree) Hint(ctx context.Context, key []byte) (l Leaf, fresh bool, err er
 	return p.leaf(), p.fresh, err
 }
 
+// Hinted is Hint, but sends nothing. It fails unless hints alone lead to the leaf.
+func (t *Tree) Hinted(key []byte) (_ Leaf, isFound bool) {
+	p := t.findHinted(key, 0)
+	return p.leaf(), p.holds(target{key: key}, 0)
+}
+
+// findHinted is find, but sends nothing. Where hints end, it returns a place that does not hold the key.
+func (t *Tree) findHinted(key []byte, level int) place {
+	p := t.hinted(rootPointer)
+	for p.alive() && p.level() > level {
+		i := p.route(target{key: key})
+		if i < 0 {
+			return place{}
+		}
+		p = t.hinted(p.child(i))
+		for p.alive() && len(p.high()) > 0 && bytes.Compare(key, p.high()) >= 0 {
+			p = t.hinted(p.right())
+		}
+	}
+	return p
+}
+
+// Runs divides keys into runs [from, to) that probably share a leaf. It judges by hints of the leaves' parents,
+// and sends nothing. A key for which it has none is a run by itself.
+func (t *Tree) Runs(keys [][]byte) iter.Seq2[int, int] {
+	leafOf := func(key []byte) pointer {
+		switch p := t.findHinted(key, 1); {
+		case p.holds(target{key: key}, 1):
+			return p.child(p.route(target{key: key}))
+		case p.alive() && p.level() == 0:
+			return p.pointer
+		}
+		return pointer{}
+	}
+	return func(yield func(from, to int) bool) {
+		for from, to := 0, 0; from < len(keys); from = to {
+			leaf := leafOf(keys[from])
+			for to++; to < len(keys) && leaf != (pointer{}) && leafOf(keys[to]) == leaf; {
+				to++
+			}
+			if !yield(from, to) {
+				return
+			}
+		}
+	}
+}
+
 // Read returns the leaf that covers key, as it was at some time during the call.
 func (t *Tree) Read(ctx context.Context, key []byte) (Leaf, error) {
 	at := target{key: key, isReading: true}
@@ -393,15 +444,29 @@ func (t *Tree) RaiseAbove(ctx context.Context, key []byte, floor uint64) (Leaf, 
 // called many times, must not block, and must not keep the leaf. An error means
 // that nothing was changed, unless the session has ended.
 func (t *Tree) Apply(ctx context.Context, first, last []byte, decide func(Leaf) ([]Record, error)) error {
-	return t.apply(ctx, first, last, decide, false)
+	return t.apply(ctx, first, last, decide, parting)
+}
+
+// ApplyInPassing is Apply for records that are unlikely to be changed again soon. Lost races do not split their leaf.
+func (t *Tree) ApplyInPassing(ctx context.Context, first, last []byte, decide func(Leaf) ([]Record, error)) error {
+	return t.apply(ctx, first, last, decide, passing)
 }
 
 // ApplyAndRaise is Apply, and if it changes anything, also Raise in the same CAS.
 func (t *Tree) ApplyAndRaise(ctx context.Context, first, last []byte, decide func(Leaf) ([]Record, error)) error {
-	return t.apply(ctx, first, last, decide, true)
+	return t.apply(ctx, first, last, decide, raising)
 }
 
-func (t *Tree) apply(ctx context.Context, first, last []byte, decide func(Leaf) ([]Record, error), raise bool) error {
+// A manner is that of Apply, ApplyInPassing or ApplyAndRaise.
+type manner uint8
+
+const (
+	parting manner = iota
+	passing
+	raising
+)
+
+func (t *Tree) apply(ctx context.Context, first, last []byte, decide func(Leaf) ([]Record, error), how manner) error {
 	var refusal error
 	tries := 0
 	_, err := t.edit(ctx, target{key: first}, 0, func(n node) verdict {
@@ -413,11 +478,12 @@ func (t *Tree) apply(ctx context.Context, first, last []byte, decide func(Leaf) 
 			return verdict{}
 		}
 		v := n.try(changes...)
-		if raise && v.changed {
+		if how == raising && v.changed {
 			n.raiseBarrierAbove(0)
 		}
 		tries++
-		if tries > contendedAfter && v.changed && bytes.Equal(first, last) && !t.IsShared(first) {
+		isContended := tries > contendedAfter && how != passing
+		if isContended && v.changed && bytes.Equal(first, last) && !t.IsShared(first) {
 			v.cuts = n.inside(t.betweenUnits(n, [][]byte{bytes.Clone(first)}), 1)
 		}
 		return v

@@ -52,6 +52,8 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [shared-memory](shared-memory.md) | Cold reads pass through memory that a server shares with its enclosure |
 | [fabric-transport](fabric-transport.md) | How bytes get from a front-end to a drive |
 | [map](map.md) | A Paxos register on passive witnesses, the policy, and sessions |
+| [change-marks](change-marks.md) | A diff that reads only what has changed, and cannot miss a change |
+| [replication](replication.md) | Copies of a project in any S3 store. Built and tested, but [only a patch](replication.patch) |
 | [cuts](cuts.md) | The instant of a snapshot, made with two epochs and no coordinator |
 | [snapshots](snapshots.md) | Which versions snapshots and clones keep, who frees the rest, and how clients reach them |
 | [mutation](mutation.md) | One way to change names and extents, which no operation can go round |
@@ -77,7 +79,8 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [wide-directories](wide-directories.md) | Leaves that are there before the crowd comes |
 | [one-copy-lookups](one-copy-lookups.md) | What a lookup needs to read one copy safely, and why it must still hear from three drives. Modelled, not built |
 | [nursery](nursery.md) | A small PUT in one round trip: why the prototype was unsafe, and the rules that mend it. Modelled, not built |
-| [work-list](work-list.md) | Upkeep that follows change, and does not wait for the sweep. Not in use |
+| [work-list](work-list.md) | Upkeep that follows change, and does not wait for the sweep |
+| [jobs](jobs.md) | Work on a whole tree, which all front-ends share |
 | [fence-lists](fence-lists.md) | A rename fences the busy directories below it, so that their PUTs claim nothing |
 | [held-bytes](held-bytes.md) | A limit on the deleted data that a project's trash, snapshots and open files hold |
 | [usage](usage.md) | What each project uses, derived from its inodes and not counted |
