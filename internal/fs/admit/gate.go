@@ -65,7 +65,7 @@ const (
 	maxStretch         = 6
 	// Many front-ends share allMinTurns instead, down to crowdMinTurns each. With MinTurns
 	// each they would put seconds of writes in the network, and all else would wait behind those.
-	allMinTurns, crowdMinTurns = 64, 4
+	allMinTurns, crowdMinTurns = 128, 4
 
 	UploadPatience = 750 * time.Millisecond
 	oldestOneIn    = 8
