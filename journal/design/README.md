@@ -32,6 +32,9 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [shedding-on-trial](shedding-on-trial.md) | Which real clients shedding broke, and which it did not |
 | [spare-width](spare-width.md) | Space against the bytes that are rewritten when one of few enclosures is lost |
 | [columns](columns.md) | Each stripe skips the enclosures that have a backlog; its rules of safety; stand-ins, which lost |
+| [restores](restores.md) | Flat stripes, whose readers take the quickest strips; the roofline of a restore |
+| [queues-of-a-crowd](queues-of-a-crowd.md) | A gate that many front-ends share, a window for long reads, and why reads do not rest |
+| [rebuilding-at-size](rebuilding-at-size.md) | Keeping strips in different enclosures, resting by the clients' waiting, and waiting out a reboot |
 | [placement-by-load](placement-by-load.md) | Resting an enclosure that cannot keep up, so that it does not set the pace of all |
 | [overload](overload.md) | Writes that queue for longer than their clients wait |
 | [stragglers](stragglers.md) | Pacing writes by the quickest links, against a deeper pipeline and narrower stripes |

@@ -166,7 +166,7 @@ Not tried with masks were power cuts that lose unsynced writes, growing, and nat
 
 ## Restores
 
-They are not cured. Ragged links give 41, 26 and 33%, where 25d8cf4e got 20, 19 and 16%. That gain is the calmer judge's.
+[Flat stripes](restores.md) came later. Columns alone did not cure them. Ragged links give 41, 26 and 33%, where 25d8cf4e got 20, 19 and 16%. That gain is the calmer judge's.
 
 Reading the quickest k of k+2 would leave out the slowest links, but only for a reader that wants the whole stripe. A read of 1 MiB lies on about four strips, and decoding one of those fetches twenty.
 With 15% to spare, under 1% of the bytes could be decoded. So the readers of one stripe must share it, which needs them to come through one front-end at one time, and a cache of hundreds of megabytes. That was not built.
