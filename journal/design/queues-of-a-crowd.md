@@ -46,4 +46,5 @@ With 80 front-ends and no shaping, a save cost 13.0 CPU-seconds for a GB, agains
 ## What stands in the way
 
 - **A sample takes about ten times the queue.** On steady links that was 35 ms. Each front-end reads a few dozen samples in such a run, so its hints and connections are probably cold, and its trips many. They were not traced.
-- **If writes take over 0.4 s for a reason other than load,** the gate falls to its floor, which for 80 front-ends is now a quarter of what it was. Only machines can show whether that happens.
+- **If writes take over 0.4 s for a reason other than load,** the gate falls to its floor, which for 80 front-ends is now a quarter of what it was.
+  That did not happen in one job on 128 machines. Its saves took 1.5 and 1.3 times the limit, with 23% of the waiting at admission and 16% for metadata. Samples' p99 meanwhile was 0.3 and 0.2 s.

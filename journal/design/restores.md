@@ -61,6 +61,12 @@ When that link was slow during the save too, 8 front-ends got 82 to 88%, where t
 
 Having prefetched samples decode too showed no gain on shaped links: their p99 was 0.54 s with it, and 0.44 without. Each front-end there reads too few samples to know which link is slow.
 
+## On 128 machines
+
+This is one job of two rounds over NFS, on e40bc933, which has other changes too. Restores took 1.5 and 1.4 times the limit, where they had taken 1.7 to 4.1.
+Of the bytes written, 59% were flat, 8.6% were holes and 3.0% padding. Reads fetched 5.3% more than they served. The enclosure that caused the most waits for a last answer had 25 and 28% of them, against 33 to 83%.
+Samples' p99 in those restores was 1.2 and 1.0 s, against 2.2 to 7.3. What they still waited for is not known.
+
 ## What went wrong
 
 - A read at first decoded only if that made *it* quicker. With three equally slow links it never does, so all three stayed overloaded, and in virtual time the restore got 24%. Now it decodes if its own strips are far behind the median one.
