@@ -37,6 +37,10 @@ const HungDrives Feature = "hung-drives"
 // newFeatures says when it is off. See journal/design/columns.md, which has what it gains.
 const Columns Feature = "columns"
 
+// SnapshotMarkers has every marker of an S3 listing name its snapshot. An earlier build would take that for a part of the key.
+// newFeatures says when it is off. See journal/bugs/pub1-missing-snapshot-lists-as-empty.md.
+const SnapshotMarkers Feature = "snapshot-markers"
+
 // OneCopy lets a lookup read one copy of a page, the quickest, in place of all three. Every session must then keep the rule in fence.go.
 // newFeatures says when it is off. See journal/design/one-copy-lookups.md, which has what it gains.
 const OneCopy Feature = "one-copy"
@@ -51,6 +55,7 @@ var newFeatures = []Feature{
 	SnapshotAncestors,
 	HungDrives,
 	Columns,
+	SnapshotMarkers,
 	OneCopy,
 }
 
