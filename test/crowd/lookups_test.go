@@ -100,10 +100,16 @@ func (c corpus) storm(what string, writeShare float64) (cost lookupCost, rate fl
 	spent, n := c.counters().since(before), float64(len(times))
 	percentile := func(p int) time.Duration { return times[(len(times)-1)*p/100].Round(100 * time.Microsecond) }
 	cost, rate = lookupCost{spent[fabricMessages] / n, percentile(99)}, float64(inTime)/lookupSpan.Seconds()
-	c.Logf("%s: %.0f a second, median %v, p99 %v; for each %.2f messages, %.2f Ops, %.2f pages, %.2f from one copy, %.3f hedges, %.3f sentinels, %.3f notes",
-		what, rate, percentile(50), cost.p99, cost.messages, spent[fabricOps]/n, spent["shoal_cell_reads_total"]/n, spent["shoal_cell_one_copy_reads_total"]/n,
-		spent["shoal_cluster_lookup_hedges_total"]/n, spent["shoal_cluster_sentinel_calls_total"]/n, spent["shoal_cell_notes_total"]/n)
+	c.Logf("%s: %.0f a second, median %v, p99 %v; for each %.2f messages, %.2f Ops, %s",
+		what, rate, percentile(50), cost.p99, cost.messages, spent[fabricOps]/n, spent.ofLookupsPer(len(times)))
 	return cost, rate
+}
+
+// ofLookupsPer describes the reads of pages that each of so many operations took.
+func (total counters) ofLookupsPer(operations int) string {
+	each := func(name string) float64 { return total["shoal_"+name+"_total"] / float64(operations) }
+	return fmt.Sprintf("%.2f reads, %.2f from one copy, %.3f hedges, %.3f sentinels, %.3f notes", each("cell_reads"), each("cell_one_copy_reads"),
+		each("cluster_lookup_hedges"), each("cluster_sentinel_calls"), each("cell_notes"))
 }
 
 func TestLookupsOfACorpus(t *testing.T) {
