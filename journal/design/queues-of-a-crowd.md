@@ -2,7 +2,7 @@
 
 2027-01-10. In use.
 
-Front-ends share the least number of turns at their gates, and long reads have a window for each link once they meet a queue. That halves the queues, and does not bring samples' p99 under a second where the mark is ignored.
+Front-ends share the least number of turns at their gates, and long reads have a window for each link once they meet a queue. That halves the queues. Where the mark is ignored, samples' p99 is now under a second with 16 front-ends, and not with 32.
 
 ## The problem
 
@@ -40,6 +40,8 @@ These had 32 front-ends and links of 30 MB/s, on 32 cores that others were using
 | ...now, two seeds | 75, 82% | 31, 30% | 0.44, 0.56; 2.0, 1.7 | 0.57, 0.81; 2.1, 3.0 |
 | Steady, before | 90% | 6% | 0.47; 1.2 | 0.23; 0.65 |
 | ...now | 90% | 3% | 0.38; 1.0 | 0.27; 0.78 |
+
+A later build, with other changes to metadata, gave p99s while saving of 0.65 and 0.68 s with 16 front-ends on ragged links, and 1.7 s with 32. On steady links 32 gave 0.81 s, and saved at 85%.
 
 With 80 front-ends and no shaping, a save cost 13.0 CPU-seconds for a GB, against 14.3. The machine was too busy for the stalls to be compared.
 

@@ -51,7 +51,18 @@ The command is that of [columns](columns.md#what-it-gains), with 8 front-ends. E
 | Decoding alone | 44% | 7% | 3.3 |
 | **Both** | 75% | 3% | 0.8 |
 
-RESULTS
+These are of the final build, on 32 cores that others were using too. [The queues](queues-of-a-crowd.md) had been shortened as well.
+
+| Ragged, with the mark ignored | Restore | Before | More fetched | Samples' p99 meanwhile, s | Save | More space |
+|---|---|---|---|---|---|---|
+| NFS, three seeds | 76, 58, 63% | 41, 26, 33% | 5, 9, 7% | 0.34, 0.37, 0.27 | 76, 77, 82% | 31% |
+| S3, seed 1 | 77% | 35% | 6% | 0.28 | 81% | 30% |
+| 25 mounts, seed 1 | 74% | 36% | 6% | 0.52 | 75% | 30% |
+| NFS, 16 front-ends, two seeds | 75, 61% | | 5, 7% | 0.71, 0.60 | 81, 83% | 30% |
+| ...32, seed 1 | 70% | 39% | 6% | 1.4 | 80% | 30% |
+| Steady links, NFS | 86% | 86% | 3% | 0.20 | 89% | 3% |
+
+Stripes took 24% more space before, and 1% on steady links. On quiet cores those saves got 82 to 85%, and on these about 76%, so the padding may cost them a few points.
 
 About a fifth of those bytes are in tall stripes: the first second of the first checkpoint, and the ends of its files. The links are 95% full until only those are left, and they make the tail.
 A front-end remembers the unevenness, so later checkpoints are flat from their start.
