@@ -19,7 +19,7 @@ were steadier than the last ones: their hosts withheld 3 to 9%. Some front-end l
 | | 13.2 | | 1.5 | 10.3, 11.0, 12.7 | The same | **3.0** |
 | NFS, with nine times the clients at the busiest front-end | 10.6 | 8.6 | 1.2 | 9.0, 9.5, 10.2 | The same | 0.22 |
 | ...S3 | 13.8 | 8.6 | 1.6 | 8.3, 11.6, 13.6 | More work: one front-end kept 6.4 times the bytes | 0.30 |
-| Mounts; an enclosure destroyed after 4.6 s, and a front-end frozen after 6.0 | **32.3** | 8.5 | 3.8 | 12.4, 13.0, 30.9 | A client machine whose host withheld 61%. Nine in ten of those had ended by 14.0 s | 9.4 |
+| Mounts; an enclosure destroyed after 4.6 s, and a front-end frozen after 6.0 | **32.3** | 8.5 | 3.8 | 12.4, 13.0, 30.9 | A client machine whose host withheld 61%. Nine in ten client machines had ended by 14.0 s | 9.4 |
 
 | Restore, in the same order | Took, s | Of the limit, 6.6 to 7.0 s | Readers: half, 90%, last | Samples' p99, s |
 |---|---|---|---|---|
