@@ -37,7 +37,7 @@ type slot struct {
 	share   flow.Share
 	account flow.Account
 
-	isTaken      bool // see conn.takeLarge
+	isOwed       bool // see conn.take
 	afterSilence bool // see conn.date
 }
 
@@ -108,12 +108,8 @@ func (c *conn) release(s *slot) {
 	if s.share != flow.Short {
 		c.shed.End()
 	}
-	if s.isTaken {
-		s.isTaken = false
-		c.largeCalls.Add(-1)
-		c.stopIfDrained()
-	}
-	s.conn, s.Reply, s.Ticket, s.account = nil, nil, nil, flow.Account{}
+	c.settle(s)
+	s.conn, s.Reply, s.Ticket = nil, nil, nil
 	freeSlots.Put(size, s)
 	c.window.Release(connCost(size))
 }
