@@ -78,7 +78,7 @@ func TestRandomWalksWithLookups(t *testing.T) {
 // rollCallDrive is no member's.
 const rollCallDrive = maxDrives
 
-func (p *puppet) MayAsk() bool { return p.hasLookups && p.at.verb != reading }
+func (p *puppet) MayAsk(*cluster.Map) bool { return p.hasLookups && p.at.verb != reading }
 
 // Fence takes effect only when the next order lands, which is later than it can in truth.
 func (p *puppet) Fence(m *cluster.Map, _ cluster.GroupID) error {

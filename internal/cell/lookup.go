@@ -41,7 +41,7 @@ type lookup struct {
 }
 
 // mayLookUp reports whether lookups can serve the quick reads of a group.
-func (s *Store) mayLookUp(g group) bool { return s.session.MayAsk() && !g.Short() }
+func (s *Store) mayLookUp(g group) bool { return s.session.MayAsk(g.m) && !g.Short() }
 
 func (s *Store) newLookup(g group) *lookup {
 	readsTotal.Inc()

@@ -10,6 +10,7 @@ import (
 	"shoal/internal/cell"
 	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fabric"
 	"shoal/internal/fabric/sim"
 )
 
@@ -163,27 +164,68 @@ func TestUpdatesGoOnWhileEnclosuresDieOneAfterAnother(t *testing.T) {
 
 func TestAfterThreeEnclosuresFallSilentTogetherAGroupWaitsForOne(t *testing.T) {
 	t.Parallel()
-	playOnMany(t, func(s *scene) {
-		silent := append(s.bystanders()[:2], s.members[0].enclosure)
-		for _, e := range silent {
-			s.Enclosure(e).Freeze()
-		}
-		s.awaitMap(func(m *cluster.Map) bool {
-			return !slices.ContainsFunc(silent, func(e int) bool { return m.Drives[m.DrivesOf(cluster.EnclosureID(e))[0]].State == cluster.Up })
+	comesBack := func(s *scene, e int) { s.Enclosure(e).Thaw() }
+	isDeclaredLost := func(s *scene, e int) {
+		tool := s.Observe(s.T)
+		_, err := tool.Apply(s.Context(), cluster.DeclareLost(tool.Map().DrivesOf(cluster.EnclosureID(e))...))
+		s.Must(err)
+	}
+	for _, relieve := range []func(*scene, int){comesBack, isDeclaredLost} {
+		playOnMany(t, func(s *scene) {
+			silent := append(s.bystanders()[:2], s.members[0].enclosure)
+			for _, e := range silent {
+				s.Enclosure(e).Freeze()
+			}
+			s.awaitMap((*cluster.Map).LacksFence)
+			ctx, cancel := context.WithTimeout(s.Context(), 5*time.Second)
+			defer cancel()
+			if _, err := s.a.Update(ctx, s.addr, appending(1)); err == nil {
+				s.Fatal("an update was acked, which a lookup on those three would miss")
+			}
+			relieve(s, silent[0])
+			s.add(s.a, 2)
+			s.expect(s.b, 2)
 		})
-		ctx, cancel := context.WithTimeout(s.Context(), 5*time.Second)
-		defer cancel()
-		if _, err := s.a.Update(ctx, s.addr, appending(1)); err == nil {
-			s.Fatal("an update was acked, which a lookup on those three would miss")
-		}
-		s.Enclosure(silent[0]).Thaw()
-		s.add(s.a, 2)
-		s.expect(s.b, 2)
-	})
+	}
 }
 
 func (s *scene) awaitMap(holds func(*cluster.Map) bool) {
 	for !holds(s.a.session.Map()) {
 		time.Sleep(100 * time.Millisecond)
 	}
+}
+
+// An earlierRelease is a fabric whose enclosures have no Scratch.
+type earlierRelease struct{ fabric.Fabric }
+
+type earlierLink struct{ fabric.Link }
+
+func (f earlierRelease) Dial(servers []string) fabric.Link {
+	return earlierLink{f.Fabric.Dial(servers)}
+}
+
+func (l earlierLink) Start(op *fabric.Op, done *sync.WaitGroup) {
+	if op.Space != fabric.Scratch {
+		l.Link.Start(op, done)
+		return
+	}
+	op.End(fabric.ErrInvalid)
+	done.Done()
+}
+
+func TestALookupDoesNotBelieveAnEnclosureOfAnEarlierReleaseAlone(t *testing.T) {
+	forEachMember(t, func(s *scene, x member) {
+		host := s.NewHost()
+		session, err := cluster.Join(s.Context(), earlierRelease{host}, cluster.Options{Seeds: s.Seeds(), Logger: s.a.session.Logger()})
+		s.Must(err)
+		s.Cleanup(session.Close)
+		reader := &frontend{Store: cell.Open(session, 0)}
+		s.expect(reader)
+		old := x.page()
+		s.add(s.a, 1)
+		x.hold(old) // Such a drive does not notice that it has lost a write.
+		s.cutFromOthers(host, x)
+		time.AfterFunc(100*time.Millisecond, host.Heal)
+		s.expect(reader, 1)
+	})
 }

@@ -141,7 +141,7 @@ func (s *Store) appendNotes(ops []cluster.Op, m *cluster.Map, a Addr, complete *
 
 // noteWrite is told of each page that the session has written.
 func (s *Store) noteWrite(a Addr, written *Page) {
-	if !s.session.MayAsk() {
+	if !s.session.MayAsk(s.session.Map()) {
 		return
 	}
 	n := &s.notes

@@ -153,8 +153,11 @@ const (
 	ofRollCall
 )
 
-// MayAsk reports whether Ask can do with less than all the members.
-func (s *Session) MayAsk() bool { return s.current.Load().rollCall != nil && !s.observer() }
+// MayAsk reports whether Ask may be called with m. No fence covers a map from before the feature.
+func (s *Session) MayAsk(m *Map) bool {
+	current := s.current.Load()
+	return current.Epoch == m.Epoch && current.rollCall != nil && !s.observer()
+}
 
 // Ask returns when each question has been answered and the roll call has confirmed m, or else has heard from all its members.
 // It gives up if a drive knows of a later map.
@@ -202,8 +205,8 @@ func (s *Session) Ask(m *Map, questions []Question) (isConfirmed bool) {
 // begin sends the first Ops. It returns the typical round trip.
 func (in *inquiry) begin() (trip time.Duration) {
 	current, a := in.current.Load(), &in.asker
-	if in.rollCall = current.rollCall; current.Epoch != in.m.Epoch || in.rollCall == nil {
-		in.rollCall = cmp.Or(newRollCall(in.m), new(rollCall))
+	if in.rollCall = current.rollCall; current.Epoch != in.m.Epoch {
+		in.rollCall = newRollCall(in.m)
 	}
 	now := in.clock.uptime()
 	in.began = now

@@ -55,6 +55,22 @@ func (s *Session) Fence(m *Map, id GroupID) error {
 	return nil
 }
 
+// LacksFence reports whether so many enclosures are open that no group can be used which has changed since they fell silent.
+func (m *Map) LacksFence() bool {
+	return m.Has(OneCopy) && len(m.silentSince(m.Fenced)) >= rollCallSize
+}
+
+// silentSince counts each enclosure's silent drives that were Up in the given epoch, or later.
+func (m *Map) silentSince(epoch uint64) map[EnclosureID]int {
+	counts := make(map[EnclosureID]int)
+	for _, d := range m.Drives {
+		if d.State == Silent && d.AwayFrom > epoch {
+			counts[d.Enclosure]++
+		}
+	}
+	return counts
+}
+
 // closeEnclosures raises the drives that are Up, and waits only until enough enclosures are closed.
 func (s *Session) closeEnclosures(m *Map) error {
 	type outcome struct {
@@ -62,20 +78,15 @@ func (s *Session) closeEnclosures(m *Map) error {
 		err error
 	}
 	outcomes := make(chan outcome, len(m.Drives))
-	unclosed := make(map[EnclosureID]int) // drives
-	awaited := 0
-	for id, d := range m.Drives {
-		switch {
-		case d.State == Silent && d.AwayFrom > m.Fenced:
-			unclosed[d.Enclosure]++
-		case d.State == Up:
-			unclosed[d.Enclosure]++
-			awaited++
-			raise := &Op{Drive: DriveID(id), Op: fabric.Op{Verb: fabric.Read, Urgent: true}}
-			s.sendAndTell(m, raise, func(err error) { outcomes <- outcome{d.Enclosure, err} })
-		}
+	unclosed := m.silentSince(max(m.Fenced, s.fencedEpoch())) // drives
+	up := m.upDrives()
+	for _, id := range up {
+		e := m.Drives[id].Enclosure
+		unclosed[e]++
+		raise := &Op{Drive: id, Op: fabric.Op{Verb: fabric.Read, Urgent: true}}
+		s.sendAndTell(m, raise, func(err error) { outcomes <- outcome{e, err} })
 	}
-	for ; len(unclosed) >= rollCallSize; awaited-- {
+	for awaited := len(up); len(unclosed) >= rollCallSize; awaited-- {
 		if awaited == 0 {
 			return errUnfenced
 		}
@@ -93,7 +104,15 @@ func (s *Session) closeEnclosures(m *Map) error {
 // recordFence has a proposal say what the session has fenced. That takes no epoch of its own:
 // whoever has rebuilt a group has fenced its configuration, and proposes a map to say that it is whole.
 func (s *Session) recordFence(base, next *Map) {
-	if passed := s.fence.passed.Load(); passed != nil && base.Has(OneCopy) && !s.observer() {
-		next.Fenced = max(next.Fenced, min(passed.Epoch, base.Epoch))
+	if base.Has(OneCopy) {
+		next.Fenced = max(next.Fenced, min(s.fencedEpoch(), base.Epoch))
 	}
+}
+
+// fencedEpoch is Map.Fenced, as far as the session has seen to that itself.
+func (s *Session) fencedEpoch() uint64 {
+	if passed := s.fence.passed.Load(); passed != nil && !s.observer() {
+		return passed.Epoch
+	}
+	return 0
 }
