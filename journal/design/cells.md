@@ -1,6 +1,6 @@
 # Cells: reading three members, and a CAS in one step or two
 
-*2027-01-04. In force.* A read of a metadata page asks all three of its copies, so that no read depends on a lease or a clock. A compare-and-swap (CAS) goes to all three
+*2027-01-04. In force, but a lookup [may now read one copy](one-copy-lookups.md).* A read of a metadata page asks all three of its copies, so that no read depends on a lease or a clock. A compare-and-swap (CAS) goes to all three
 at once, unless another front-end has written the page lately; then it goes to one copy first.
 
 **Commits.** 6c287e4 has the first cells. Reading one copy is f6645e4, and was removed in 345eeb3. cebff40 has four policies for the CAS, and 3cb186e keeps the winner.

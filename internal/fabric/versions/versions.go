@@ -18,7 +18,7 @@ import (
 // blockPages is how many neighbouring pages are given memory together.
 const blockPages = 512
 
-// A Memory takes eight bytes for each page. Its zero value is empty. It is not safe for concurrent use.
+// A Memory takes four bytes for each page. Its zero value is empty. It is not safe for concurrent use.
 type Memory struct {
 	blocks map[int64]*[blockPages]entry
 }
