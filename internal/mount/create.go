@@ -187,11 +187,14 @@ func (r *request) isLookupOfCreate(name string) bool {
 	if r.walk.Call.Purpose != walk.Create || r.node.hasTakenNames.Load() || fs.nodeAt(place{r.nodeID, name}) != nil {
 		return false
 	}
-	return !fs.trails.mayBeSecondTry(r.caller.Pid) && r.isAtLastName(name)
+	return suitsEarlyCreate(r.walk.Call.Flags) && !fs.trails.mayBeSecondTry(r.caller.Pid) && r.isAtLastName(name)
 }
 
+// suitsEarlyCreate is false where the reply's flags depend on more than these: see pageFlags.
+func suitsEarlyCreate(flags uint32) bool { return isWritable(flags) && flags&syscall.O_DIRECT == 0 }
+
 func (r *request) mayCreateEarly(flags uint32) bool {
-	if r.fs.cache > 0 || !isWritable(flags) || flags&syscall.O_DIRECT != 0 {
+	if r.fs.cache > 0 || !suitsEarlyCreate(flags) {
 		return false
 	}
 	// The kernel's own threads, such as its NFS server's, may use a new file without a check of rights.

@@ -2,12 +2,15 @@ package mount
 
 import (
 	"errors"
+	"maps"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"shoal/internal/mount/pool"
 	"shoal/internal/mount/walk"
 	"shoal/internal/nfsclient"
 )
@@ -58,7 +61,12 @@ type removals struct {
 	byThread map[uint32]*removal
 	// lastComer is the thread that has last come to the directory to unlink something.
 	lastComer uint32
+	// holders are the threads that may be about to remove the directory itself. See yieldToRemovals.
+	holders map[uint32]time.Time
 }
+
+// holdLimit ends the hold of a thread whose second walk has led elsewhere. It is longer than any call is sent again.
+const holdLimit = 2 * pool.ResendLimit
 
 func (all *removals) of(thread uint32) *removal {
 	all.mu.Lock()
@@ -92,19 +100,39 @@ func (all *removals) noteComer(thread uint32) {
 func (all *removals) isCrowded(thread uint32) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	return all.lastComer != thread || len(all.byThread) > 1
+	return !all.isHeldLocked() && (all.lastComer != thread || len(all.byThread) > 1)
 }
 
-func (all *removals) noteSent(u *removal) {
+// mayBeSent comes before step 2, and is false if that may not be taken.
+func (all *removals) mayBeSent(u *removal) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
+	if all.isHeldLocked() {
+		return false
+	}
 	u.ended = make(chan struct{})
+	return true
 }
 
-// untold returns the ends of those that the cluster may have made.
-func (all *removals) untold() (ends []chan struct{}) {
+func (all *removals) isHeldLocked() bool {
+	maps.DeleteFunc(all.holders, func(_ uint32, since time.Time) bool { return time.Since(since) > holdLimit })
+	return len(all.holders) > 0
+}
+
+func (all *removals) release(holder uint32) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
+	delete(all.holders, holder)
+}
+
+// hold keeps any more from taking step 2. It returns the ends of those that have.
+func (all *removals) hold(holder uint32) (ends []chan struct{}) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.holders == nil {
+		all.holders = map[uint32]time.Time{}
+	}
+	all.holders[holder] = time.Now()
 	for thread, u := range all.byThread {
 		if hasGone(thread) {
 			delete(all.byThread, thread)
@@ -146,7 +174,8 @@ func (r *request) beginRemoval(at place) *removal {
 	if r.walk.Call.Purpose != walk.Unlink || fs.trails.mayBeSecondTry(r.caller.Pid) {
 		return nil
 	}
-	if r.node.isSticky() { // The kernel then goes by the file's owner.
+	// In a sticky directory the kernel goes by the file's owner. Only a lookup finds such names as .snapshot.
+	if r.node.isSticky() || strings.HasPrefix(at.name, ".") {
 		return nil
 	}
 	file := fs.nodeAt(at)
@@ -185,9 +214,8 @@ func (r *request) continueRemoval(dirAttr nfsclient.Attr) error {
 	case u.step == lookedUp || u.step == lookedUpAgain:
 		u.step++
 		return nil
-	case u.step == refused && u.walkBegan.Equal(r.walk.Began) && r.isAtLastName(u.at.name):
+	case u.step == refused && u.walkBegan.Equal(r.walk.Began) && r.isAtLastName(u.at.name) && all.mayBeSent(u):
 		r.fs.trails.swapMayBeSecondTry(thread, false)
-		all.noteSent(u)
 		err := r.remove(u.at.name)
 		if err == nil {
 			u.step, u.dirAttr = removed, dirAttr
@@ -237,25 +265,33 @@ func (fs *fileSystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name str
 
 func (r *request) remove(name string) error {
 	defer r.node.noteChangedName()
-	_, err := r.client(r.node.affinityOf(name)).Remove(r.ctx, r.node.handle, name)
+	client := r.client(r.node.affinityOf(name))
+	_, err := client.Remove(r.ctx, r.node.handle, name)
+	// An export may refuse the caller before the cluster has looked for the name, and rm -f forgives only its absence.
+	if errors.Is(err, nfsclient.ErrAccess) || errors.Is(err, nfsclient.ErrROFS) {
+		if _, absence := client.Lookup(r.ctx, r.node.handle, name); errors.Is(absence, nfsclient.ErrNoEnt) {
+			return absence
+		}
+	}
 	return err
 }
 
 // yieldToRemovals is for a call that would remove or replace the directory at a place. The kernel would then fail the unlinks
 // there that are between steps 2 and 3. They need the lock that this call holds, so it gets ESTALE, and waits in its second walk.
-func (r *request) yieldToRemovals(at place) error {
-	fs := r.fs
-	isSecondTry := fs.trails.swapMayBeSecondTry(r.caller.Pid, false)
+// Unless it fails, end must be called once the cluster has answered.
+func (r *request) yieldToRemovals(at place) (end func(), _ error) {
+	fs, thread := r.fs, r.caller.Pid
+	isSecondTry := fs.trails.swapMayBeSecondTry(thread, false)
 	dir := fs.nodeAt(at)
-	if dir == nil || isSecondTry {
-		return nil
+	if dir == nil {
+		return func() {}, nil
 	}
-	ends := dir.removals.untold()
-	if len(ends) == 0 {
-		return nil
+	ends := dir.removals.hold(thread)
+	if len(ends) == 0 || isSecondTry || thread == anyThread {
+		return func() { dir.removals.release(thread) }, nil
 	}
-	fs.awaitedRemovals.Store(r.caller.Pid, ends)
-	return nfsclient.ErrStale
+	fs.awaitedRemovals.Store(thread, ends)
+	return nil, nfsclient.ErrStale
 }
 
 // awaitRemovals is that wait. It has a limit, since the kernel may have given one of them up.

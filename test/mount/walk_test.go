@@ -217,6 +217,18 @@ for call, name, error in [(os.unlink, "/absent", FileNotFoundError), (os.unlink,
 	s.check(job.Wait())
 }
 
+func TestAReadOnlyExportTellsWhichNamesExist(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.fill(s.there+"/kept", 1)
+	s.check(os.Chmod(s.there+"/kept", 0o777))
+	s.operate("export", "add", "/kept", "--network", "127.0.0.0/8", "--read-only")
+	dir := mounttest.Start(t, s.binary, s.source()+"kept").Dir
+	s.wantError(unix.Unlink(dir+"/absent"), unix.ENOENT)
+	s.wantError(create(dir+"/0", unix.O_EXCL), unix.EEXIST)
+	s.wantError(create(dir+"/new", 0), unix.EROFS)
+	s.wantError(unix.Unlink(dir+"/0"), unix.EROFS)
+}
+
 func TestAProgramThatIsKilledInItsCreateEndsAndTruncatesNothing(t *testing.T) {
 	s, network := newLoneDistantScene(t)
 	cut := make(chan struct{})

@@ -31,6 +31,8 @@ type Call struct {
 	Base int32
 	// SecondPath is the new name of a rename.
 	Path, SecondPath string
+	// Flags are those of an open or an unlinkat.
+	Flags uint32
 
 	number    int
 	registers string
@@ -101,13 +103,13 @@ func ParseCall(number int, registers string, stringAt func(address uint64) strin
 	if s.secondPath != 0 {
 		c.SecondPath = stringAt(arguments[s.secondPath])
 	}
-	flags := uint32(arguments[s.flags])
+	c.Flags = uint32(arguments[s.flags])
 	switch {
-	case c.Path == "" || (s.isOpen && flags&unix.O_PATH != 0):
+	case c.Path == "" || (s.isOpen && c.Flags&unix.O_PATH != 0):
 		return Call{}
-	case !isPlainName(lastNameOf(c.Path)) || (s.purpose == Unlink && flags != 0):
+	case !isPlainName(lastNameOf(c.Path)) || (s.purpose == Unlink && c.Flags != 0):
 		c.Purpose = Pass
-	case s.isOpen && flags&unix.O_CREAT != 0:
+	case s.isOpen && c.Flags&unix.O_CREAT != 0:
 		c.Purpose = Create
 	}
 	return c
