@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"context"
+
 	"shoal/internal/bufpool"
 	"shoal/internal/flow"
 )
@@ -35,6 +37,7 @@ type slot struct {
 	share   flow.Share
 	account flow.Account
 
+	isOwed       bool // see conn.take
 	afterSilence bool // see conn.date
 }
 
@@ -66,7 +69,7 @@ func shareFor(requestRoom, replyRoom int) flow.Share {
 // admit waits until the connection and the budget can afford a call.
 // One small call at a time takes the connection's seat, and so gets by even when
 // transfers have used up the budget. A stranger's call always takes the seat.
-func (c *conn) admit(account flow.Account, requestRoom, replyRoom int) (_ *slot, err error) {
+func (c *conn) admit(ctx context.Context, account flow.Account, requestRoom, replyRoom int) (_ *slot, err error) {
 	size := freeSlots.Size(requestRoom + replyRoom)
 	share := shareFor(requestRoom, replyRoom)
 	if share != flow.Short {
@@ -77,12 +80,12 @@ func (c *conn) admit(account flow.Account, requestRoom, replyRoom int) (_ *slot,
 			}
 		}()
 	}
-	if err := c.window.Acquire(c.reading, connCost(size)); err != nil {
+	if err := c.window.Acquire(ctx, connCost(size)); err != nil {
 		return nil, err
 	}
 	seated := (size == bufferSizes[0] || c.stranger) && c.seatTaken.CompareAndSwap(false, true)
 	if !seated {
-		if err := account.Acquire(c.reading, share, cost(size)); err != nil {
+		if err := account.Acquire(ctx, share, cost(size)); err != nil {
 			c.window.Release(connCost(size))
 			return nil, err
 		}
@@ -105,7 +108,8 @@ func (c *conn) release(s *slot) {
 	if s.share != flow.Short {
 		c.shed.End()
 	}
-	s.conn, s.Reply, s.Ticket, s.account = nil, nil, nil, flow.Account{}
+	c.settle(s)
+	s.conn, s.Reply, s.Ticket = nil, nil, nil
 	freeSlots.Put(size, s)
 	c.window.Release(connCost(size))
 }
