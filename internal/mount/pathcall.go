@@ -51,12 +51,67 @@ func pathAt(thread uint32, address uint64) string {
 // isAtLastName reports whether a lookup is certain to be of the name that its caller is to create or unlink,
 // and the kernel certain to allow that. The lookup then decides nothing that the change will not find out.
 func (r *request) isAtLastName(name string) bool {
-	prefix, startID, isAt := r.walk.IsAtLastName(r.nodeID, name)
-	if !isAt || !r.mayChangeNames() || isSELinuxEnforcing() {
+	if !r.walk.MayChangeIn(r.nodeID, name) || !r.mayChangeNames() || isSELinuxEnforcing() {
 		return false
 	}
+	path := r.walk.Call.Path
+	for links := 0; !r.hasWalked(path); links++ {
+		var hasLink bool
+		if path, hasLink = r.expandLink(path); !hasLink || links == maxOuterLinks {
+			return false
+		}
+	}
+	return true
+}
+
+// maxOuterLinks bounds the symbolic links that are followed on the way into the mount.
+const maxOuterLinks = 4
+
+// hasWalked reports whether all but the last name of a path lead along the request's walk.
+func (r *request) hasWalked(path string) bool {
+	prefix, startID, isSplit := r.walk.Split(path)
 	start := r.fs.node(startID)
-	return start != nil && r.prefixLeadsTo(prefix, start)
+	if !isSplit || start == nil {
+		return false
+	}
+	if prefix == "" || prefix == "./" {
+		return r.fs.leadsTo(start, r.baseOf(prefix))
+	}
+	found, err := r.openAsCaller(prefix)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(found)
+	ino, isOwn := r.fs.inodeOf(found, "")
+	return isOwn && ino == start.ino
+}
+
+// expandLink replaces the first symbolic link that a path has before it enters the mount, as in ~/checkpoints/file.
+func (r *request) expandLink(path string) (expanded string, hasLink bool) {
+	names := strings.Split(path, "/")
+	var target [unix.PathMax]byte
+	for i, name := range names[:len(names)-1] {
+		if name == "" {
+			continue
+		}
+		found, err := r.openAsCaller(strings.Join(names[:i+1], "/"))
+		if err != nil {
+			break
+		}
+		length := 0
+		if _, isOwn := r.fs.inodeOf(found, ""); !isOwn {
+			length, _ = unix.Readlinkat(found, "", target[:])
+		}
+		unix.Close(found)
+		if length > 0 {
+			names[i] = string(target[:length])
+			if target[0] == '/' {
+				names = names[i:]
+			}
+			return strings.Join(names, "/"), true
+		}
+	}
+	return "", false
 }
 
 // isSELinuxEnforcing says that the kernel may refuse a change that the directory's mode allows, once it has checked that mode.
@@ -89,34 +144,30 @@ func (dir *node) isSticky() bool {
 	return attr.Mode&unix.S_ISVTX != 0
 }
 
-// prefixLeadsTo has the kernel resolve the start of the caller's path as it did for the caller, but
-// only from its caches. So this waits for no file system, and sends the mount no request.
-func (r *request) prefixLeadsTo(prefix string, dir *node) bool {
-	const resolveCached = 0x20 // Linux 5.12
-	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: resolveCached | unix.RESOLVE_NO_SYMLINKS}
-	base := "/proc/" + strconv.Itoa(int(r.caller.Pid))
+// baseOf returns a path to the directory at which one of the caller's starts.
+func (r *request) baseOf(path string) string {
+	thread := "/proc/" + strconv.Itoa(int(r.caller.Pid))
 	switch {
-	case strings.HasPrefix(prefix, "/"):
-		base += "/root"
-		how.Resolve = resolveCached | unix.RESOLVE_IN_ROOT
+	case strings.HasPrefix(path, "/"):
+		return thread + "/root"
 	case r.walk.Call.Base == unix.AT_FDCWD:
-		base += "/cwd"
-	default:
-		base += "/fd/" + strconv.Itoa(int(r.walk.Call.Base))
+		return thread + "/cwd"
 	}
-	if prefix == "" || prefix == "./" {
-		return r.fs.leadsTo(dir, base)
-	}
-	from, err := unix.Open(base, unix.O_PATH|unix.O_CLOEXEC, 0)
+	return thread + "/fd/" + strconv.Itoa(int(r.walk.Call.Base))
+}
+
+// openAsCaller has the kernel resolve a path as it did for the caller, but only from its caches, and
+// through no symbolic link. So this sends the mount no request. The result has O_PATH, and must be closed.
+func (r *request) openAsCaller(path string) (descriptor int, _ error) {
+	const resolveCached = 0x20 // Linux 5.12
+	base, err := unix.Open(r.baseOf(path), unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return false
+		return 0, err
 	}
-	defer unix.Close(from)
-	found, err := unix.Openat2(from, prefix, &how)
-	if err != nil {
-		return false
+	defer unix.Close(base)
+	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: resolveCached | unix.RESOLVE_NO_SYMLINKS}
+	if strings.HasPrefix(path, "/") {
+		how.Resolve |= unix.RESOLVE_IN_ROOT
 	}
-	defer unix.Close(found)
-	ino, isOwn := r.fs.inodeOf(found, "")
-	return isOwn && ino == dir.ino
+	return unix.Openat2(base, path, &how)
 }

@@ -65,6 +65,25 @@ func TestAPathCostsOneCallAtAnyDepth(t *testing.T) {
 	s.awaitCalls(network, "a read", 3, func() { s.wantContent(dir+"/old", content) })
 }
 
+func TestACreateThroughALinkIntoTheMountNeedsNoLookup(t *testing.T) {
+	s, network := newLoneDistantScene(t)
+	s.mkdirs(s.here, "/team", "/team/run")
+	home := t.TempDir()
+	s.check(os.Symlink(s.here+"/team", home+"/shared"))
+	s.check(os.Symlink("shared/run", home+"/checkpoints"))
+	s.check(create(home+"/checkpoints/first", 0))
+	var lookups atomic.Int32
+	network.beforeLookup.Store(new(func([]byte) { lookups.Add(1) }))
+	made := 0
+	s.eventually("a create takes no lookup", func() bool { // The kernel may have dropped the links from its caches.
+		lookups.Store(0)
+		made++
+		s.check(create(fmt.Sprint(home, "/checkpoints/", made), 0))
+		return lookups.Load() == 0
+	})
+	s.wantContent(s.there+"/team/run/1", nil)
+}
+
 // Each call of a loop has the same registers and the same path.
 func TestEachCallOfALoopSeesWhatWasAckedElsewhere(t *testing.T) {
 	s, _ := newDistantScene(t)

@@ -101,17 +101,18 @@ func (w *Walk) NoteSecondTry() {
 	*w = Walk{Call: w.Call, Began: w.Began, origin: w.origin, start: w.start, dir: w.start, next: w.start}
 }
 
-// IsAtLastName reports whether a lookup seems to be of the name that the call is to create or unlink.
-// That is certain if prefix, the part of the path that the mount has not seen, leads to the directory start.
-// It may be "", and is relative if the path is.
-func (w *Walk) IsAtLastName(dir ID, name string) (prefix string, start ID, isAt bool) {
+// MayChangeIn reports whether the call's lookup of a name is likely to be followed by its change in a directory.
+func (w *Walk) MayChangeIn(dir ID, name string) bool {
 	// Without the second check the kernel will not create, as on a read-only bind mount.
 	isReady := w.Call.Purpose == Unlink || (w.Call.Purpose == Create && w.checks == 2)
-	if !isReady || dir != w.dir {
-		return "", 0, false
-	}
-	prefix = w.Call.Path
-	for _, seen := range slices.Backward(append(slices.Clip(w.names), name)) {
+	return isReady && dir == w.dir && name == lastNameOf(w.Call.Path)
+}
+
+// Split reports whether a form of the call's path ends with the directories that the walk has passed, and one more name.
+// That name is certain to be in the last of them if prefix, the part of the path before them, leads to the directory start.
+func (w *Walk) Split(path string) (prefix string, start ID, isSplit bool) {
+	prefix = path
+	for _, seen := range slices.Backward(append(slices.Clip(w.names), lastNameOf(path))) {
 		prefix = strings.TrimRight(prefix, "/")
 		if lastNameOf(prefix) != seen {
 			return "", 0, false

@@ -63,8 +63,8 @@ func (m *machine) check(id ID) {
 }
 
 func (m *machine) lookUp(dir ID, name string, isLast bool) ID {
-	prefix, start, isAt := m.walk.IsAtLastName(dir, name)
-	isProven := isAt && ((prefix == "/mnt/" && start == root) || (prefix == "" && start == m.cwd))
+	prefix, start, isSplit := m.walk.Split(m.walk.Call.Path)
+	isProven := m.walk.MayChangeIn(dir, name) && isSplit && ((prefix == "/mnt/" && start == root) || (prefix == "" && start == m.cwd))
 	if isProven && !isLast {
 		m.Fatalf("%+v: %s in %d is taken for the last name", m.call, name, dir)
 	}
