@@ -160,11 +160,10 @@ func (r *request) openExisting(name string, flags uint32, c *creation, out *fuse
 		}
 		file.Attr = n.inKernel().shown
 	}
-	err = r.enterAndOpen(name, file, askedAt, flags, out)
-	if c != nil { // The kernel was told that the file is empty. The GETATTR will raise its size.
-		n.editKernelView(func(k *kernelView) { k.minSize, k.leastEnd = 0, 0 })
+	if c != nil {
+		n.creator.Store(r.caller.Pid)
 	}
-	return err
+	return r.enterAndOpen(name, file, askedAt, flags, out)
 }
 
 // retainFor gives a file's node the id of a creation, unless that is nil. It fails with ErrStale if the node has another.

@@ -80,7 +80,7 @@ func (fs *fileSystem) nameOfLocked(dir walk.ID) string {
 // earlyLookupOf returns nil unless the walk has an answer for a name in the request's directory, which is as good as a new one.
 func (r *request) earlyLookupOf(name string) *earlyLookup {
 	early, _ := r.walk.Early.(*earlyLookup)
-	if early == nil || early.at != (place{r.nodeID, name}) {
+	if early == nil || early.at != (place{r.nodeID, name}) || early.askedAt.Before(r.walk.Since) {
 		return nil
 	}
 	select {
@@ -89,7 +89,7 @@ func (r *request) earlyLookupOf(name string) *earlyLookup {
 		return nil
 	}
 	for passed, before := range early.before {
-		now := passed.viewSince(r.walk.Began)
+		now := passed.viewSince(r.walk.Since)
 		if now == nil || now.Attr.Ctime != before.Attr.Ctime || now.Parent != before.Parent || now.Name != before.Name {
 			return nil
 		}

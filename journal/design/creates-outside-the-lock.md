@@ -41,4 +41,4 @@ CREATEFIGURES
 - **CPU.** With every node, mount and writer on the same cores, that is now the limit. A small file takes about 16 of the kernel's requests, and an unlink in a crowd about 20. A quarter of a mount's CPU is Go's scheduler and its monitor thread. A timer slack of 2 ms for that thread gained nothing that could be measured.
 - **UNLINK1.** The kernel checks the directory's rights again after the REMOVE. It is told the old ones, but ignores that reply if another thread's has just brought the new. The unlink then gets EACCES. No request can make the kernel skip that check.
 - inotify hears of a file when the CREATE is answered, and so also of one that the cluster refuses.
-- A lone thread's create still takes two round trips, since the path is confirmed first. Under a symbolic link within the mount, for a path such as `./name`, or where SELinux enforces, the lookup is made, and under the lock.
+- A lone thread's create still takes two round trips, since the path is confirmed first. Under a symbolic link within the mount, or where SELinux enforces, the lookup is made, and under the lock.

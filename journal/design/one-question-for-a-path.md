@@ -29,6 +29,9 @@ A model of the kernel's walk, in virtual time, found two mistakes in the first v
 For a wrong answer, two equal calls must still begin in different directories, and the first must end early at exactly the one in which the second begins.
 That needs a mount point or a failing symbolic link in the path, and another thread that moves the caller's base between the two.
 
+A reader of the code found a third. A tree may be prepared under another name, and renamed into place during the walk. Another thread's view of its contents, from before that, would show a state that the path never had.
+So a view must also be later than the answer that put each directory above it in its place.
+
 The early LOOKUP may be served before the views. A directory that was moved away, changed and moved back could then show a state that its path never had.
 So it counts only if every directory has the ctime with which it was last seen. In a busy directory the two calls go in turn.
 

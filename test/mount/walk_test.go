@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -161,6 +162,15 @@ func TestACreateOfANameThatIsTakenOpensWhatHasIt(t *testing.T) {
 	s.wantContent(there, []byte("oldnew"))
 	if got, want := must(opened.Stat()), must(os.Stat(here)); !os.SameFile(got, want) || got.Size() != 6 {
 		t.Errorf("the descriptor has %+v, and the name %+v", got.Sys(), want.Sys())
+	}
+
+	here, there = take(file)
+	var cached unix.Statx_t
+	descriptor := must(unix.Open(here, unix.O_WRONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o644))
+	s.check(unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &cached))
+	s.check(unix.Close(descriptor))
+	if want := must(os.Stat(there)).Sys().(*syscall.Stat_t); cached.Ino != want.Ino || cached.Size != 3 {
+		t.Errorf("the kernel has inode %d with %d bytes, want %d", cached.Ino, cached.Size, want.Ino)
 	}
 
 	here, _ = take(file)

@@ -2,6 +2,7 @@ package walk
 
 import (
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -118,6 +119,20 @@ func ParseCall(number int, registers string, stringAt func(address uint64) strin
 func lastNameOf(path string) string { return path[strings.LastIndexByte(path, '/')+1:] }
 
 func isPlainName(name string) bool { return name != "" && name != "." && name != ".." }
+
+// checksBeforeCreate counts those of the path's last directory: one for each name in it, of which "." is one too, and one under the lock.
+func (c Call) checksBeforeCreate() int {
+	checks := 2
+	names := strings.Split(c.Path, "/")
+	for _, name := range slices.Backward(names[:len(names)-1]) {
+		if name == "." {
+			checks++
+		} else if name != "" {
+			break
+		}
+	}
+	return checks
+}
 
 // mayEndAt reports whether the call may return as soon as it has looked up a name.
 func (c Call) mayEndAt(name string) bool {

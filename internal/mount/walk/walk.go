@@ -38,6 +38,8 @@ type Walk struct {
 	Early any
 	// Began is no earlier than the start of that call.
 	Began time.Time
+	// Since is the earliest time at which a question may have been asked, if it is to answer the next request.
+	Since time.Time
 
 	// origin is where an equal call would begin. A path can lead back there, by ".." or a symbolic link.
 	origin ID
@@ -64,7 +66,8 @@ func (w *Walk) Check(id ID, call Call) (continues bool) {
 		if call == w.Call {
 			origin = w.origin
 		}
-		*w = Walk{Call: call, Began: time.Now(), origin: origin, start: id, dir: id, checks: 1}
+		now := time.Now()
+		*w = Walk{Call: call, Began: now, Since: now, origin: origin, start: id, dir: id, checks: 1}
 	case id == w.dir:
 		w.checks++
 	default:
@@ -75,10 +78,18 @@ func (w *Walk) Check(id ID, call Call) (continues bool) {
 	return continues
 }
 
+// NotePlaced says when the directory that the walk has come to was first known to be there. What the cluster
+// said of its contents before that may be of a tree that was still being prepared under another name.
+func (w *Walk) NotePlaced(at time.Time) {
+	if at.After(w.Since) {
+		w.Since = at
+	}
+}
+
 // NoteMayChange says that the directory which was just checked lets the caller search and change it.
 // An open with O_CREAT then goes on, and checks the last directory of its path again, under the lock.
 func (w *Walk) NoteMayChange() {
-	if w.Call.Purpose == Create && w.checks == 1 {
+	if w.Call.Purpose == Create && w.checks < w.Call.checksBeforeCreate() {
 		w.next = w.dir
 	}
 }
@@ -98,13 +109,13 @@ func (w *Walk) NoteLookup(dir ID, name string, found ID) {
 
 // NoteSecondTry says that the call has had its first ESTALE, and so will walk its path again.
 func (w *Walk) NoteSecondTry() {
-	*w = Walk{Call: w.Call, Began: w.Began, origin: w.origin, start: w.start, dir: w.start, next: w.start}
+	*w = Walk{Call: w.Call, Began: w.Began, Since: w.Since, origin: w.origin, start: w.start, dir: w.start, next: w.start}
 }
 
 // MayChangeIn reports whether the call's lookup of a name is likely to be followed by its change in a directory.
 func (w *Walk) MayChangeIn(dir ID, name string) bool {
 	// Without the second check the kernel will not create, as on a read-only bind mount.
-	isReady := w.Call.Purpose == Unlink || (w.Call.Purpose == Create && w.checks == 2)
+	isReady := w.Call.Purpose == Unlink || (w.Call.Purpose == Create && w.checks == w.Call.checksBeforeCreate())
 	return isReady && dir == w.dir && name == lastNameOf(w.Call.Path)
 }
 

@@ -24,6 +24,8 @@ type machine struct {
 	covered ID
 	// isClosed says that the caller may change no directory.
 	isClosed bool
+	// isReadOnly says that the kernel will refuse a create without checking the directory for it.
+	isReadOnly bool
 
 	call  Call
 	began time.Time
@@ -64,8 +66,8 @@ func (m *machine) check(id ID) {
 
 func (m *machine) lookUp(dir ID, name string, isLast bool) ID {
 	prefix, start, isSplit := m.walk.Split(m.walk.Call.Path)
-	isProven := m.walk.MayChangeIn(dir, name) && isSplit && ((prefix == "/mnt/" && start == root) || (prefix == "" && start == m.cwd))
-	if isProven && !isLast {
+	isProven := m.walk.MayChangeIn(dir, name) && isSplit && ((prefix == "/mnt/" && start == root) || ((prefix == "" || prefix == "./") && start == m.cwd))
+	if isProven && (!isLast || (m.isReadOnly && m.call.Purpose == Create)) {
 		m.Fatalf("%+v: %s in %d is taken for the last name", m.call, name, dir)
 	}
 	m.wasAtLastName = isProven
@@ -93,7 +95,7 @@ func (m *machine) run(number int, flags uint32, path string) {
 		case name == "..":
 			dir = max(dir/4, root)
 		default:
-			if isLast && creates && childOf(dir, name) == 0 {
+			if isLast && creates && childOf(dir, name) == 0 && !m.isReadOnly {
 				m.check(dir)
 			}
 			dir = m.lookUp(dir, name, isLast)
@@ -148,6 +150,7 @@ func TestNoRequestIsAnsweredByWhatWasAskedBeforeItsCall(t *testing.T) {
 				call := calls[random.IntN(len(calls))]
 				for range 1 + random.IntN(3) {
 					m.isClosed = random.IntN(4) == 0
+					m.isReadOnly = random.IntN(4) == 0
 					m.run(call.number, call.flags, path)
 				}
 				if random.IntN(2) == 0 {
@@ -183,6 +186,15 @@ func TestACallIsOneWalk(t *testing.T) {
 					t.Errorf("%+v takes %d walks, and its last name is told: %v", m.call, m.walks, m.wasAtLastName)
 				}
 			}
+		}
+	})
+}
+
+func TestACreateOfDotSlashANameIsOneWalk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &machine{T: t, cwd: root}
+		if m.run(unix.SYS_OPENAT, unix.O_CREAT|unix.O_WRONLY, "./new"); m.walks != 1 || !m.wasAtLastName {
+			t.Errorf("it takes %d walks, and its last name is told: %v", m.walks, m.wasAtLastName)
 		}
 	})
 }
