@@ -99,9 +99,6 @@ func (r *request) openCreated(name string, file nfsclient.Object, askedAt time.T
 		return err
 	}
 	defer r.fs.forget(n, 1)
-	if r.fs.cache == 0 {
-		n.creator.Store(r.caller.Pid)
-	}
 	return r.enterAndOpen(name, file, askedAt, flags, out)
 }
 
@@ -113,6 +110,9 @@ func (r *request) enterAndOpen(name string, file nfsclient.Object, askedAt time.
 	if err := r.open(n, flags, &out.OpenOut); err != nil {
 		r.fs.forget(n, 1)
 		return err
+	}
+	if isOnlyOpener := n.opens.Load() == 1; isOnlyOpener && r.fs.cache == 0 {
+		n.creator.Store(r.caller.Pid)
 	}
 	return nil
 }
@@ -159,9 +159,6 @@ func (r *request) openExisting(name string, flags uint32, c *creation, out *fuse
 			return err
 		}
 		file.Attr = n.inKernel().shown
-	}
-	if c != nil {
-		n.creator.Store(r.caller.Pid)
 	}
 	return r.enterAndOpen(name, file, askedAt, flags, out)
 }
