@@ -99,9 +99,6 @@ func (r *request) openCreated(name string, file nfsclient.Object, askedAt time.T
 		return err
 	}
 	defer r.fs.forget(n, 1)
-	if r.fs.cache == 0 {
-		n.creator.Store(r.caller.Pid)
-	}
 	return r.enterAndOpen(name, file, askedAt, flags, out)
 }
 
@@ -113,6 +110,9 @@ func (r *request) enterAndOpen(name string, file nfsclient.Object, askedAt time.
 	if err := r.open(n, flags, &out.OpenOut); err != nil {
 		r.fs.forget(n, 1)
 		return err
+	}
+	if isOnlyOpener := n.opens.Load() == 1; isOnlyOpener && r.fs.cache == 0 {
+		n.creator.Store(r.caller.Pid)
 	}
 	return nil
 }
@@ -160,11 +160,7 @@ func (r *request) openExisting(name string, flags uint32, c *creation, out *fuse
 		}
 		file.Attr = n.inKernel().shown
 	}
-	err = r.enterAndOpen(name, file, askedAt, flags, out)
-	if c != nil { // The kernel was told that the file is empty. The GETATTR will raise its size.
-		n.editKernelView(func(k *kernelView) { k.minSize, k.leastEnd = 0, 0 })
-	}
-	return err
+	return r.enterAndOpen(name, file, askedAt, flags, out)
 }
 
 // retainFor gives a file's node the id of a creation, unless that is nil. It fails with ErrStale if the node has another.
@@ -187,11 +183,14 @@ func (r *request) isLookupOfCreate(name string) bool {
 	if r.walk.Call.Purpose != walk.Create || r.node.hasTakenNames.Load() || fs.nodeAt(place{r.nodeID, name}) != nil {
 		return false
 	}
-	return !fs.trails.mayBeSecondTry(r.caller.Pid) && r.isAtLastName(name)
+	return suitsEarlyCreate(r.walk.Call.Flags) && !fs.trails.mayBeSecondTry(r.caller.Pid) && r.isAtLastName(name)
 }
 
+// suitsEarlyCreate is false where the reply's flags depend on more than these: see pageFlags.
+func suitsEarlyCreate(flags uint32) bool { return isWritable(flags) && flags&syscall.O_DIRECT == 0 }
+
 func (r *request) mayCreateEarly(flags uint32) bool {
-	if r.fs.cache > 0 || !isWritable(flags) || flags&syscall.O_DIRECT != 0 {
+	if r.fs.cache > 0 || !suitsEarlyCreate(flags) {
 		return false
 	}
 	// The kernel's own threads, such as its NFS server's, may use a new file without a check of rights.
