@@ -96,7 +96,7 @@ SIGTERM answers the requests in flight first.`,
 	// shortens a checkpoint of a few parts for each writer, or one on floating addresses. It is off because the 503 fails a client
 	// that has no retries or cannot rewind a part, and a move hangs libnfs 4.0. Turn it on if all clients are Linux's, native
 	// mounts, or the SDKs' transfer managers with retries. See journal/design/shedding.md.
-	f.BoolVar(&o.ShedsForcibly, "shed-forcibly", false, "when far behind the others, also refuse S3 parts and hand over floating addresses; not all clients survive that")
+	f.BoolVar(&o.ShedsForcibly, "shed-forcibly", false, "when far behind the others, also refuse any SDK's S3 parts and downloads, and move any NFS client's floating address; not all clients survive that")
 	// --floating-interface lets an NFS mount outlive its front-end: Linux's client waited 1.65 s after a kill.
 	// It is off because it needs spare addresses, CAP_NET_ADMIN and CAP_NET_RAW. Turn it on where NFS clients
 	// mount front-ends with no balancer between. See journal/design/floating-addresses.md.

@@ -128,6 +128,7 @@ var errMustWait = errors.New("the download must wait for its turn")
 func (r *request) getObject() error {
 	downloading := price{flow.Downloads, fs.StreamMemory}
 	d := &download{request: r}
+	r.expectDownload()
 	_, body, err := r.fs.Get(r.ctx, r.caller, r.bucket, r.key, func(o fs.Object) (offset, length int64, err error) {
 		d.selected, err = r.selectFrom(o)
 		if err == nil {
@@ -167,6 +168,9 @@ func (d *download) Write(p []byte) (int, error) {
 		return 0, err
 	}
 	if !d.responded {
+		if d.transfer.keep(); d.transfer.isRefused() {
+			return 0, errShed
+		}
 		d.respondWith(&d.selected)
 	}
 	return d.wire.Write(p)
