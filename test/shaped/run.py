@@ -249,11 +249,15 @@ def brief(figures: dict[str, float]) -> str:
     return ", ".join(form.format(figures[name]) for name, form in forms.items() if name in figures)
 
 
-def main():
-    options = parse_options()
+def enter_namespaces() -> None:
     if os.getpid() != 1:  # When process 1 ends, so does every node.
         user = ["--map-root-user"] if os.geteuid() else []
         os.execvp("unshare", ["unshare", *user, "--net", "--pid", "--mount-proc", "--kill-child", *sys.argv])
+
+
+def main():
+    options = parse_options()
+    enter_namespaces()
     with tempfile.TemporaryDirectory(prefix="shoal-shaped.", dir=options.dir) as directory, contextlib.ExitStack() as cleanup:
         cluster, enclosures = start_cluster(options, directory, cleanup)
         start_disturbing(options, cluster, enclosures)
@@ -267,4 +271,5 @@ def main():
                 file.write(cluster.ask_frontends("metrics"))
 
 
-main()
+if __name__ == "__main__":
+    main()
