@@ -392,7 +392,21 @@ func (t *Tree) Reread(ctx context.Context, keys [][]byte, past []Leaf) ([]Leaf, 
 
 // readAt reads the leaves for keys, which are probably where pointers say.
 func (t *Tree) readAt(ctx context.Context, keys [][]byte, pointers []pointer) ([]Leaf, error) {
-	if len(keys) == 0 {
+	places, err := t.fetchAll(ctx, pointers)
+	leaves := make([]Leaf, len(keys))
+	for i := 0; i < len(keys) && err == nil; i++ {
+		if p := places[i]; p.holds(target{key: keys[i]}, 0) {
+			leaves[i] = p.leaf()
+		} else {
+			leaves[i], err = t.Read(ctx, keys[i])
+		}
+	}
+	return leaves, err
+}
+
+// fetchAll reads what pointers lead to now, in one round trip. That may be no node.
+func (t *Tree) fetchAll(ctx context.Context, pointers []pointer) ([]place, error) {
+	if len(pointers) == 0 {
 		return nil, nil
 	}
 	addrs := make([]cell.Addr, len(pointers))
@@ -400,15 +414,14 @@ func (t *Tree) readAt(ctx context.Context, keys [][]byte, pointers []pointer) ([
 		addrs[i] = p.addr
 	}
 	pages, err := t.cells.ReadAll(ctx, addrs)
-	leaves := make([]Leaf, len(keys))
-	for i := 0; i < len(keys) && err == nil; i++ {
-		if p := (place{pointer: pointers[i], node: pages[i].Body()}); p.holds(target{key: keys[i]}, 0) {
-			leaves[i] = p.leaf()
-		} else {
-			leaves[i], err = t.Read(ctx, keys[i])
-		}
+	if err != nil {
+		return nil, err
 	}
-	return leaves, err
+	places := make([]place, len(pointers))
+	for i, p := range pointers {
+		places[i] = place{pointer: p, node: pages[i].Body()}
+	}
+	return places, nil
 }
 
 // Settle is Read, but first completes any change to the leaf that has begun.
