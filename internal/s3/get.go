@@ -103,18 +103,12 @@ func (r *request) selectPart(s *selection) error {
 		return errInvalidPart.saying("The object has no part %d.", number)
 	}
 	if s.object.Parts > 0 {
-		parts, err := r.fs.PartsOf(r.ctx, s.object)
+		part, start, err := r.fs.PartOf(r.ctx, s.object, number-1)
 		if err != nil {
 			return err
 		}
-		if number > len(parts) {
-			return fs.ErrChanged
-		}
-		for _, p := range parts[:number-1] {
-			s.offset += p.Size
-		}
-		s.length = parts[number-1].Size
-		s.content, _ = decodeTag(parts[number-1].Tag)
+		s.offset, s.length = start, part.Size
+		s.content, _ = decodeTag(part.Tag)
 	}
 	s.byPart, s.partial = true, s.length > 0
 	return nil
