@@ -55,7 +55,7 @@ func (f *File) sendWaiting() {
 		earlier := cmp.Or(blockEndingAt(f.blocks[:i], b.offset), f.latecomerBelow(b, f.blocks[i+1:]))
 		isStream := earlier != nil && earlier.isWhole() && b.isWhole()
 		switch {
-		case earlier == nil && slices.ContainsFunc(f.blocks[:i], b.liesBeyond):
+		case earlier == nil && slices.ContainsFunc(f.blocks[:i], b.waitsBeyond):
 			f.hurried = true
 		case earlier == nil || (isStream && earlier.end() <= f.knownSize):
 			f.startSending(b, nil)
@@ -95,19 +95,22 @@ func (b *block) liesBeyond(earlier *block) bool {
 	return earlier.extends && b.mayMakeHole() && b.offset >= earlier.end()
 }
 
+func (b *block) waitsBeyond(earlier *block) bool { return !earlier.isFilling && b.liesBeyond(earlier) }
+
 // latecomerBelow returns the one of the later blocks that b continues as a stream, or nil. Threads that share a file
 // fill it only roughly in order. Without this, each block that came too soon would wait for a COMMIT of all below it.
 func (f *File) latecomerBelow(b *block, later []*block) *block {
-	isOfStream := func(b *block) bool { return b.kind == plain && !b.isAppend && b.isWhole() && b != f.filling }
+	isOfStream := func(b *block) bool { return b.kind == plain && !b.isAppend && b.isWhole() }
 	if below := blockEndingAt(later, b.offset); below != nil && isOfStream(below) && isOfStream(b) {
 		return below
 	}
 	return nil
 }
 
+// blockEndingAt passes over those that are being filled.
 func blockEndingAt(blocks []*block, offset int64) *block {
 	for _, b := range slices.Backward(blocks) {
-		if b.end() == offset {
+		if b.end() == offset && !b.isFilling {
 			return b
 		}
 	}
