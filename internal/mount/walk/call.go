@@ -2,6 +2,7 @@ package walk
 
 import (
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -31,6 +32,8 @@ type Call struct {
 	Base int32
 	// SecondPath is the new name of a rename.
 	Path, SecondPath string
+	// Flags are those of an open or an unlinkat.
+	Flags uint32
 
 	number    int
 	registers string
@@ -101,13 +104,13 @@ func ParseCall(number int, registers string, stringAt func(address uint64) strin
 	if s.secondPath != 0 {
 		c.SecondPath = stringAt(arguments[s.secondPath])
 	}
-	flags := uint32(arguments[s.flags])
+	c.Flags = uint32(arguments[s.flags])
 	switch {
-	case c.Path == "" || (s.isOpen && flags&unix.O_PATH != 0):
+	case c.Path == "" || (s.isOpen && c.Flags&unix.O_PATH != 0):
 		return Call{}
-	case !isPlainName(lastNameOf(c.Path)) || (s.purpose == Unlink && flags != 0):
+	case !isPlainName(lastNameOf(c.Path)) || (s.purpose == Unlink && c.Flags != 0):
 		c.Purpose = Pass
-	case s.isOpen && flags&unix.O_CREAT != 0:
+	case s.isOpen && c.Flags&unix.O_CREAT != 0:
 		c.Purpose = Create
 	}
 	return c
@@ -116,6 +119,20 @@ func ParseCall(number int, registers string, stringAt func(address uint64) strin
 func lastNameOf(path string) string { return path[strings.LastIndexByte(path, '/')+1:] }
 
 func isPlainName(name string) bool { return name != "" && name != "." && name != ".." }
+
+// checksBeforeCreate counts those of the path's last directory: one for each name in it, of which "." is one too, and one under the lock.
+func (c Call) checksBeforeCreate() int {
+	checks := 2
+	names := strings.Split(c.Path, "/")
+	for _, name := range slices.Backward(names[:len(names)-1]) {
+		if name == "." {
+			checks++
+		} else if name != "" {
+			break
+		}
+	}
+	return checks
+}
 
 // mayEndAt reports whether the call may return as soon as it has looked up a name.
 func (c Call) mayEndAt(name string) bool {
