@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"shoal/internal/cluster"
 )
@@ -67,8 +68,9 @@ func (t *maintainer) part(ctx context.Context, m *cluster.Map) (busy bool, err e
 			segments = append(segments, seg)
 		}
 	})
+	began := time.Now()
 	for _, seg := range segments {
-		if hasNewTrouble(m, t.session.Map()) {
+		if hasNewTrouble(m, t.session.Map()) || time.Since(began) > maxMovingRound {
 			return true, nil
 		}
 		t.foreground.Yielding(ctx, rebalanceRest, func() {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/bits"
 	"slices"
+	"time"
 
 	"shoal/internal/cluster"
 )
@@ -17,8 +18,10 @@ const (
 	// In a cluster that is nearly empty, chance alone leaves this many zones.
 	leastImbalance = 3
 
-	// maxRebalanced bounds one round, so that rebuilding is not kept waiting.
-	maxRebalanced = 256
+	// maxRebalanced and maxMovingRound bound one round, so that rebuilding is not
+	// kept waiting. A silent drive's time runs out with no change of the map.
+	maxRebalanced  = 256
+	maxMovingRound = silenceLimit
 	// rebalanceRest is how much rebalancing yields to clients.
 	rebalanceRest = 8
 )
@@ -103,8 +106,9 @@ func (t *maintainer) rebalance(ctx context.Context, m *cluster.Map) (busy bool, 
 			segments = append(segments, seg)
 		}
 	})
+	began := time.Now()
 	for _, seg := range segments {
-		if !sameDrives(m, t.session.Map()) {
+		if !sameDrives(m, t.session.Map()) || time.Since(began) > maxMovingRound {
 			return true, nil
 		}
 		over, under = t.space.imbalance(m, under)

@@ -162,7 +162,7 @@ Somebody who had not written this tried to break it, and lost no data. There wer
 On 12 enclosures that stopped at random, pairs of drives were emptied, rotted and put back. Meanwhile owners were paused and killed, everything was killed, or an enclosure was lost. None of 67,901 operations was wrong.
 A cluster with stopping enclosures took 1,097 MiB, and a calm one 1,107. A build that skipped, and wrote stripes again, at random passed the audit of drives and of heirs, and an upgrade from 25d8cf4e.
 The final code passed 10,000 new seeds of the simulation, from 52,000,000. Earlier, two seeds had found cleaning dividing by zero while no segment could be made.
-Not tried with masks were power cuts that lose unsynced writes, growing, and native mounts beyond that audit.
+Not tried with masks were power cuts that lose unsynced writes, growing, and native mounts beyond that audit. The first two were [tried later](restores.md#an-independent-check).
 
 ## Restores
 

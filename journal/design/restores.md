@@ -83,3 +83,8 @@ Samples' p99 in those restores was 1.2 and 1.0 s, against 2.2 to 7.3. What they 
 - A read at first decoded only if that made *it* quicker. With three equally slow links it never does, so all three stayed overloaded, and in virtual time the restore got 24%. Now it decodes if its own strips are far behind the median one.
 - That test first had links of 2 MiB/s, and measured the heartbeats at the three witnesses.
 - A tester found that a read which met rot in a strip that it did not want told nobody. It now asks for a repair.
+
+## An independent check
+
+It used a build that skips columns at random and takes every other detour, under aligned writes of 1 MiB. Twelve power cuts on ext4, and then two emptied drives, left none of 62,393 operations wrong.
+Nor were any of 24,559 during growth from 4 to 9 enclosures, with frozen and killed front-ends, a stuttering enclosure, rot on two drives, a drain, and two drives emptied twice. Every doubled strip was parted.
