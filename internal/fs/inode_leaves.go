@@ -10,7 +10,7 @@ import (
 
 // Inode numbers only increase, so a session's new files all go into its last leaf. A storm fills that with every
 // few dozen files, and all its writers would then wait for the split, which takes four round trips. But a session knows
-// its next numbers. So it keeps leaves ready for them, and splits only one that nobody is using yet.
+// its next numbers. So it keeps leaves ready for them, and splits only one that nobody is using yet. See journal/design/fewer-trips.md.
 
 const (
 	// It does so while stormFiles files are being made at once.

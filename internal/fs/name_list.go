@@ -110,6 +110,9 @@ func (f *FS) readPage(ctx context.Context, q pageQuery) (DirPage, error) {
 	return page, err
 }
 
+// maxLeavesForNextPage bounds the leaves of entries that are read beyond a guess.
+const maxLeavesForNextPage = 512
+
 // readGuessedLeaves also returns the hint of the directory's inode. If a read fails, that may be of
 // a leaf which the page does not need, and so the view is merely empty.
 func (f *FS) readGuessedLeaves(ctx context.Context, q pageQuery, now Time) (_ *txn.View, hint []byte, _ map[namedIno]Attr) {
@@ -123,8 +126,14 @@ func (f *FS) readGuessedLeaves(ctx context.Context, q pageQuery, now Time) (_ *t
 	if q.c.mayUseDir(&d, MayRead) != nil {
 		return view, nil, nil
 	}
-	guessed, _ := f.pageIn(guess, &d, q, now) // What it has found before any error is a guess too.
-	keys := append(guess.Wanted(), lanesToReadFor(&d, q, guessed)...)
+	guessed, err := f.pageIn(guess, &d, q, now)
+	guessed.End = guessed.End && err == nil // What it has found before an error is a guess too.
+	keys := guess.Wanted()
+	if !guessed.End {
+		// As many leaves again let the next page be guessed too.
+		ahead := min(max(2*len(keys), q.limit/namesInALeaf), maxLeavesForNextPage)
+		keys = append(keys, view.Lacking(entryRanges(&d, int(laneOf(q.cookie))), ahead)...)
+	}
 
 	var entries []DirEntry
 	if q.wantsAttrs && q.c.May(d.Attr, MayExecute) {
@@ -146,19 +155,6 @@ func (f *FS) readGuessedLeaves(ctx context.Context, q pageQuery, now Time) (_ *t
 		attrs[namedIno{e.Name, e.Ino}] = found[i]
 	}
 	return view, hint, attrs
-}
-
-// lanesToReadFor returns the starts of the lanes that a page of a wide directory is likely to
-// need, and as many again. The next page can then be guessed too.
-func lanesToReadFor(d *schema.Inode, q pageQuery, guessed DirPage) [][]byte {
-	if d.Layout != schema.Wide || q.cookie >= 1<<cookieBits {
-		return nil
-	}
-	first, count := int(laneOf(q.cookie)), q.limit/namesInALane
-	if !guessed.End && len(guessed.Entries) == q.limit && q.limit > 0 {
-		count = int(laneOf(guessed.Entries[q.limit-1].Cookie)) + 1 - first
-	}
-	return laneStarts(d.Ino, first, min(2*count+minLanesAhead, maxLanesAhead))
 }
 
 func (f *FS) pageIn(view *txn.View, d *schema.Inode, q pageQuery, now Time) (DirPage, error) {

@@ -242,11 +242,15 @@ func (f *FS) finishPruning(ctx context.Context, c Caller, t trail, p path, tombs
 // A survey is what a delete has found of a directory that it may have to prune.
 type survey struct {
 	number uint64 // in the order in which the session began them
-	// stays says that the directory holds a name, or is not only implied.
+	// stays says that the directory holds a name, is not only implied, or has more than maxTombstonesPruned.
 	stays bool
 	// lastRemoval is the date of the latest tombstone that no delete has left, or 0.
 	lastRemoval Time
 }
+
+// maxTombstonesPruned bounds the work of a delete, which must end before its client gives up and begins
+// again. To prune a directory takes three passes over its tombstones. One that has more is left empty.
+const maxTombstonesPruned = 400_000
 
 // survey reads a directory until it finds a name, starting after the call.
 //
@@ -262,9 +266,12 @@ func (f *FS) survey(dir Ino) (survey, error) {
 		if s.stays = err == nil && !n.Prunable(); err != nil || s.stays {
 			return s, err
 		}
+		var records int64
 		err = scanEntries(view, &n, 0, func(_, value []byte) bool {
 			e := schema.DecodeEntry(value)
-			if s.stays = e.Ino != 0; !s.stays && !e.Prunes {
+			records++
+			s.stays = e.Ino != 0 || records > f.maxTombstonesPruned
+			if !s.stays && !e.Prunes {
 				s.lastRemoval = max(s.lastRemoval, e.Written)
 			}
 			return !s.stays

@@ -162,12 +162,10 @@ func scanNames(view *txn.View, dir Ino, layout schema.Layout, first, last string
 		return more
 	}
 	scanLanes := func(keyOf func(lane uint16, name string) []byte) error {
-		starts := startsInLanes(keyOf, first)
-		err := view.Prefetch(starts)
-		for lane := 0; lane < lanes && more && err == nil; lane++ {
-			err = view.Scan(starts[lane], keyspace.End(keyOf(uint16(lane), last)), visitWhileWanted)
+		inLane := func(lane int) txn.Range {
+			return txn.Range{From: keyOf(uint16(lane), first), To: keyspace.End(keyOf(uint16(lane), last))}
 		}
-		return err
+		return view.ScanEach(txn.Ranges{Count: lanes, At: inLane}, lanes, visitWhileWanted)
 	}
 	from, to := dir.Span(schema.EntryRecord)
 	smallHome, err := view.Together(from, to)

@@ -341,6 +341,19 @@ func (t *Tree) findHinted(key []byte, level int) place {
 	return p
 }
 
+// HintedNext guesses where the leaf after that of key begins. It sends nothing, and returns nothing if hints do not tell.
+func (t *Tree) HintedNext(key []byte) []byte {
+	at := target{key: key}
+	parent := t.findHinted(key, 1)
+	if !parent.holds(at, 1) {
+		return nil
+	}
+	if i := parent.route(at) + 1; i < parent.count() {
+		return parent.key(i)
+	}
+	return parent.high()
+}
+
 // Runs divides keys into runs [from, to) that probably share a leaf. It judges by hints of the leaves' parents,
 // and sends nothing. A key for which it has none is a run by itself.
 func (t *Tree) Runs(keys [][]byte) iter.Seq2[int, int] {

@@ -11,8 +11,11 @@ import (
 // A reader that follows records to others takes a round trip for each step. If it first follows them
 // through hints, it can guess all the leaves that it will need, and read those in one trip.
 
-// ErrNoHint means that a guess has come to a leaf of which the session has no hint.
+// ErrNoHint means that a guess has come to a leaf of which the session has no hint, or to too many.
 var ErrNoHint = errors.New("no hint")
+
+// maxLeavesGuessed leaves a view room for the leaves that a guess leads to.
+const maxLeavesGuessed = maxViewLeaves * 5 / 8
 
 // A guess is the state of a View that reads only hints.
 type guess struct {
@@ -38,7 +41,7 @@ func (v *View) IsOfOneInstant() bool { return !v.guess.isInexact && len(v.guess.
 
 // Confirms reports whether v would have returned just what a guess did, from the leaves that it holds.
 func (v *View) Confirms(guess *View) bool {
-	if guess.guess.isInexact || len(guess.leaves) != len(guess.guess.keys) {
+	if guess.guess.isInexact {
 		return false
 	}
 	for _, hint := range guess.leaves {
@@ -50,6 +53,10 @@ func (v *View) Confirms(guess *View) bool {
 }
 
 func (v *View) hintedLeaf(key []byte) (tree.Leaf, error) {
+	if len(v.guess.keys) == maxLeavesGuessed {
+		v.guess.isInexact = true
+		return tree.Leaf{}, ErrNoHint
+	}
 	v.guess.keys = append(v.guess.keys, key)
 	leaf, isFound := v.db.tree.Hinted(key)
 	if !isFound || v.past.cut != 0 {

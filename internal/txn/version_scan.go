@@ -103,9 +103,6 @@ func (db *DB) SettleVersions(ctx context.Context, from, to []byte, visit func(Ve
 	return db.settleVersions(ctx, from, to, db.tree.Settle, visit)
 }
 
-// A Range is the keys in [From, To).
-type Range struct{ From, To []byte }
-
 // SettleVersionsOfEach is SettleVersions for many ranges. Neighbours in the list share the settling
 // of their leaf, and up to limit leaves are worked on at once. visit is given the range's index.
 func (db *DB) SettleVersionsOfEach(ctx context.Context, ranges []Range, limit int, visit func(int, Version)) error {

@@ -158,28 +158,9 @@ func reaches(leaf tree.Leaf, to []byte) bool {
 }
 
 // Scan visits the records in [from, to).
-func (v *View) Scan(from, to []byte, visit Visitor) error { return v.scan(from, to, false, visit) }
-
-// ScanLong is Scan for a range that may have many leaves. From the first one
-// after its start that the view lacks, it reads ahead as DB.Scan does, and keeps nothing.
-func (v *View) ScanLong(from, to []byte, visit Visitor) error { return v.scan(from, to, true, visit) }
-
-func (v *View) scan(from, to []byte, readsAhead bool, visit Visitor) error {
-	if v.isPast(from) {
-		return v.db.scanAsOf(v.ctx, from, to, visit)
+func (v *View) Scan(from, to []byte, visit Visitor) (err error) {
+	for from != nil && err == nil {
+		from, err = v.ScanHeld(Range{from, to}, visit)
 	}
-	for {
-		leaf, err := v.leaf(from)
-		if err != nil {
-			return err
-		}
-		finished := visitLeaves(v.ctx, v.recordOf, visit, &err)(leaf, from, to)
-		if !finished || reaches(leaf, to) {
-			return err
-		}
-		from = leaf.High()
-		if readsAhead && v.guess == nil && !v.Holds(from) {
-			return v.db.Scan(v.ctx, from, to, visit)
-		}
-	}
+	return err
 }

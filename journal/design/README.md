@@ -62,6 +62,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [old-disks-and-zeros](old-disks-and-zeros.md) | Why a settled page is rewritten, and no version is written over zeros |
 | [copied-drives](copied-drives.md) | How a copy of a drive's files is noticed, and who may adopt it |
 | [restarts](restarts.md) | How a drive shows that it is recent, so that a restart verifies only what was written lately |
+| [guessed-listings](guessed-listings.md) | A page in one round trip, and the serial reads that the simulation had hidden |
 | [long-round-trips](long-round-trips.md) | What was needlessly in series in widenings, listings and deletes |
 | [far-enclosures](far-enclosures.md) | Keeping busy pages and small writes off the enclosures that answer late |
 | [splits](splits.md) | Splitting a stormed leaf into many |
@@ -72,6 +73,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [claims](claims.md) | Crowds in transactions: claims of space, and one hot name |
 | [stripes](stripes.md) | Layout, batching, and the size from which a write skips the buffer |
 | [span-references](span-references.md) | One back-reference for many small writes, and where a create's other messages go |
+| [fewer-trips](fewer-trips.md) | What a small file's cost is made of, a tenth saved, and why the tree cannot save half |
 | [steps-of-a-small-file](steps-of-a-small-file.md) | Every op of a small file and why it exists, three savings, and the ideas that gave nothing |
 | [data-safety](data-safety.md) | Keeping data safe from sleepers, old disks and its own upkeep |
 | [namespace](namespace.md) | Busy directories, chunks, garbage and request ids |
