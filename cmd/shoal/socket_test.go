@@ -1,9 +1,15 @@
 package main
 
 import (
+	"bufio"
+	"cmp"
 	"net"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"runtime"
+	"slices"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -30,18 +36,30 @@ func TestAnEnclosureIsReachedThoughAnotherUserHasTakenItsSocket(t *testing.T) {
 	}
 	listenAsNobody(t, defaultSocket)
 	listenAsNobody(t, defaultSocket+"/stand-in/decoy")
-	l, err := listenForServers(defaultSocket)
-	if err != nil {
+	keyFile := filepath.Join(t.TempDir(), "key")
+	if err := os.WriteFile(keyFile, []byte(strings.Repeat("ab", 32)), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	defer l.Close()
+	enclosure := exec.Command(binary, "enclosure", "--key-file", keyFile, "--drive-size", "256MiB", "--drive", t.TempDir())
+	log, err := enclosure.StderrPipe()
+	if err = cmp.Or(err, enclosure.Start()); err != nil {
+		t.Fatal(err)
+	}
+	defer enclosure.Wait()
+	defer enclosure.Process.Kill()
+	var line string
+	for lines := bufio.NewScanner(log); !strings.Contains(line, "enclosure serves"); line = lines.Text() {
+		if !lines.Scan() {
+			t.Fatalf("the enclosure has ended: %q", line)
+		}
+	}
 	conn, err := socket.Dial(defaultSocket)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	if got, want := conn.RemoteAddr().String(), l.Addr().String(); got != want {
-		t.Errorf("a server reaches %s, and not %s", got, want)
+	if got := conn.RemoteAddr().String(); !slices.Contains(strings.Fields(line), "socket="+got) {
+		t.Errorf("a server reaches %s, but the enclosure says %q", got, line)
 	}
 	if second, err := listenForServers(defaultSocket); err == nil {
 		second.Close()

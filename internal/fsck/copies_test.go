@@ -2,11 +2,13 @@ package fsck_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"shoal/internal/cell"
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric"
 	"shoal/internal/fs"
@@ -57,6 +59,22 @@ func TestADriveThatWasRolledBackIsNotClean(t *testing.T) {
 
 // A crash can leave a sound drive like that, so it is no fault. But "clean" must be true when it is said.
 func TestADriveThatWasRolledBackByOneUpdateIsCleanOnlyOnceItHasCaughtUp(t *testing.T) {
+	t.Run("the whole check", func(t *testing.T) {
+		checkAfterOneLostUpdate(t, func(ctx context.Context, s *scene, _ cell.Addr) (bool, error) {
+			report, err := s.Fsck(ctx, false)
+			return report.Verdict == fsck.Degraded, err
+		})
+	})
+	// The rest of a check reads most leaves, and would hide what the audit leaves behind on other pages.
+	t.Run("the audit alone", func(t *testing.T) {
+		checkAfterOneLostUpdate(t, func(ctx context.Context, s *scene, page cell.Addr) (bool, error) {
+			_, bad, err := s.DB.Cells().Audit(ctx, page)
+			return bad > 0, err
+		})
+	})
+}
+
+func checkAfterOneLostUpdate(t *testing.T, complains func(context.Context, *scene, cell.Addr) (bool, error)) {
 	stack.Run(t, clustertest.Options{Seed: 1, Enclosures: 3, Drives: 3}, func(w *stack.World) {
 		s := newScene(w)
 		page := s.isolate(s.other)
@@ -78,10 +96,9 @@ func TestADriveThatWasRolledBackByOneUpdateIsCleanOnlyOnceItHasCaughtUp(t *testi
 		if hasUpdate() {
 			w.Fatal("the drive has caught up before the check")
 		}
-		// The rest of a check reads most leaves, and would hide what the audit leaves behind on other pages.
-		_, bad, err := s.DB.Cells().Audit(w.Context(), page)
-		if w.Must(err); bad == 0 && !hasUpdate() {
-			w.Error("the audit has passed an old copy")
+		hasComplained, err := complains(w.Context(), s, page)
+		if w.Must(err); !hasComplained && !hasUpdate() {
+			w.Error("an old copy has passed")
 		}
 	})
 }

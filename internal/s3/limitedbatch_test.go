@@ -13,8 +13,12 @@ import (
 // A short batch costs little more than a listing at first, so those that get in leave no room for one.
 func TestAListingDoesNotWaitBehindManyBatchesOfALimitedProject(t *testing.T) {
 	testtier.Long(t)
-	const batchesOfAKey, patience = 100, 10 * time.Second
-	root := newRig(t)
+	t.Run("control", func(t *testing.T) { listBehindBatches(newRig(t), 5) })
+	t.Run("many", func(t *testing.T) { listBehindBatches(newRig(t), 100) })
+}
+
+func listBehindBatches(root *rig, batchesOfAKey int) {
+	const patience = 10 * time.Second
 	root.put("d/0", "")
 	root.want("200", root.do(root.a, "PUT", "/other", ""))
 	var requests sync.WaitGroup

@@ -49,15 +49,21 @@ func TestAKeyThatLooksLikeAMarkerIsListedOnce(t *testing.T) {
 	for _, key := range keys {
 		r.put(url.PathEscape(key), "")
 	}
-	var marker string
-	for _, want := range keys {
-		var page struct {
-			NextMarker string
-			Contents   struct{ Key string }
-		}
-		must(0, xml.Unmarshal([]byte(r.want("200", r.do(r.a, "GET", "/bucket?max-keys=1&marker="+url.QueryEscape(marker), "")).body), &page))
-		if marker = page.NextMarker; page.Contents.Key != want {
-			t.Errorf("got %q, want %q", page.Contents.Key, want)
+	r.want("InvalidKey", r.do(r.a, "PUT", "/bucket/a%09//snapshot=1", ""))
+	for _, goesOnFromTheLastKey := range []bool{false, true} {
+		var marker string
+		for _, want := range keys {
+			var page struct {
+				NextMarker string
+				Contents   struct{ Key string }
+			}
+			must(0, xml.Unmarshal([]byte(r.want("200", r.do(r.a, "GET", "/bucket?max-keys=1&marker="+url.QueryEscape(marker), "")).body), &page))
+			if page.Contents.Key != want {
+				t.Errorf("got %q, want %q", page.Contents.Key, want)
+			}
+			if marker = page.NextMarker; goesOnFromTheLastKey {
+				marker = page.Contents.Key
+			}
 		}
 	}
 }

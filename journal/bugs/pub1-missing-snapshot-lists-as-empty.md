@@ -21,7 +21,8 @@ There a listing now fails only if a directory above is missing, and some project
 and ListObjectVersions in `NextKeyMarker`, after a zero byte, if the client asks for URL encoding, as boto3 and the backup recipe do. `internal/s3`: `AListingByMarkersFailsIfItsSnapshotHasBeenMadeAgain`.
 
 **Without URL encoding** XML cannot carry that byte, and an older front-end would skip keys after any other. So the ID follows a tab, once the feature `snapshot-markers` is on.
-A key that itself looks like such a marker gets the ID 0 after it: `AKeyThatLooksLikeAMarkerIsListedOnce`.
+Two slashes follow the tab, since no key has those. Without them, a client that went on from the last key went round for ever at one that ended like a marker: `AKeyThatLooksLikeAMarkerIsListedOnce`.
+Looking for the ID only below `.snapshot/` would not do, since a symbolic link can lead a listing into a snapshot. boto3, rclone and minio-go page rightly by these markers, one key at a time.
 
 The review of 25d8cf4e proposed to refuse a snapshot's name for an hour after its deletion. That was not built, since it would break every script that makes `latest` again.
 A record for each page that has been served would also cover a client that ignores `NextMarker`. But readers could then fill the metadata.
