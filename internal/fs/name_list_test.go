@@ -31,13 +31,17 @@ var listers = map[string]lister{
 				items = append(items, fmt.Sprint(e.Name, ":", attrs[i].Size))
 			}
 			if err != nil || page.End {
-				slices.Sort(items)
+				slices.SortFunc(items, byName)
 				return strings.Join(items, " "), err
 			}
 		}
 	},
 	"ListObjects":           listingFrom("d/"),
 	"ListObjects of a tree": listingFrom(""),
+}
+
+func byName(a, b string) int {
+	return strings.Compare(strings.ReplaceAll(a, ":", "\x00"), strings.ReplaceAll(b, ":", "\x00"))
 }
 
 func listingFrom(prefix string) lister {
@@ -65,12 +69,13 @@ func TestAListingShowsEveryAckedChangeWhateverItsHints(t *testing.T) {
 				s.build("d/")
 				sizes := map[string]int{}
 				for step := range 150 {
-					file := fmt.Sprint("f", random.IntN(10))
+					// Names that differ only in these suffixes share a lane.
+					file := fmt.Sprint("f", random.IntN(3), []string{"", ".new", ".part", ".tmp", "~"}[random.IntN(5)])
 					_, exists := sizes[file]
 					switch choice := random.IntN(20); {
 					case choice == 0:
 						s.do(s.widen("d"))
-					case choice == 1:
+					case choice == 1 || choice == 3:
 						s.scatter()
 					case choice == 2:
 						s.do(s.rename("d", "old"))
@@ -79,10 +84,10 @@ func TestAListingShowsEveryAckedChangeWhateverItsHints(t *testing.T) {
 						}
 						s.do(s.rmdir("old"), s.mkdir("d"))
 						clear(sizes)
-					case choice < 7 && exists:
+					case choice < 10 && exists:
 						s.do(s.remove("d/" + file))
 						delete(sizes, file)
-					case choice < 12 && exists:
+					case choice < 14 && exists:
 						s.do(s.truncate("d/"+file, int64(step)))
 						sizes[file] = step
 					default:
@@ -93,7 +98,7 @@ func TestAListingShowsEveryAckedChangeWhateverItsHints(t *testing.T) {
 					for file, size := range sizes {
 						want = append(want, fmt.Sprint(file, ":", size))
 					}
-					slices.Sort(want)
+					slices.SortFunc(want, byName)
 					if random.IntN(2) == 0 {
 						continue
 					}

@@ -26,9 +26,11 @@ It was as old as wide directories, and showed only when a storm first made so ma
 | Guess an S3 page, and its path | 5 to 2 |
 | Read the inodes below many small directories together | 300 keys, each two directories deep: 903 to 7 |
 | Seek past a common prefix that ends in a name | Two prefixes among 15,000 keys: 122 to 4, and 51,627 ops to 2,301 |
-@@SPAN@@
+| Read ahead within lanes, by the leaves' parents. Listing 40,000 long names, whose lanes had split by themselves | NFS 1,313 to 136; S3 1,641 to 107 |
+| ...once they are deleted | NFS 1,830 to 60; S3 1,685 to 13 |
+| ...the last DELETE, which prunes | 3,444 to 82 |
 
-`go test ./test/costs -v -run 'Costs|Listed|Seeks|ReadAlone'` counts them. With long round trips at 80 over 24, 60,000 names went from 1.5 s to 0.92 over NFS, and from 1.6 to 0.90 over S3.
+`go test ./test/costs -v -run 'Costs|Listed|Seeks|ReadAlone'` counts them. The last of those tests now has fewer names, and cuts the lanes itself. With long round trips at 80 over 24, 60,000 names went from 1.5 s to 0.92 over NFS, and from 1.6 to 0.90 over S3.
 
 **Where processors are the limit, trips do not count.** At 80 over 24 on 32 cores, with the first four changes, a name took 13 to 15 µs over NFS against 17 to 18.
 Over S3 it took 34 to 35 against 35 to 39 after a storm of creates, but **44 to 49 against 39 to 45** after one of PUTs. A guess that is not confirmed merges the lanes twice. That was before a read took one copy.

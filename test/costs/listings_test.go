@@ -9,9 +9,10 @@ import (
 
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fs"
+	"shoal/internal/lane"
 )
 
-var names = flag.Int("names", 10_000, "in the directory whose lanes span leaves")
+var names = flag.Int("names", 4000, "in the directory whose lanes span leaves")
 
 // list returns the cost of one page.
 func (c *client) list(q fs.Query) (keys []string, _ cost) {
@@ -60,9 +61,9 @@ func TestAListingSeeksPastAPrefixThatEndsInAName(t *testing.T) {
 	})
 }
 
-// The names are so long that most lanes go on in a second leaf. The reader's hints are from before that.
+// Each lane goes on in a second leaf, and the reader's hints are from before that.
 func TestNoLeafOfALargeDirectoryIsReadAlone(t *testing.T) {
-	const writers, maxTripsForAPage, maxTripsWhenEmptied, maxTripsToPrune = 200, 8, 40, 150
+	const writers, maxTripsForAPage, maxTripsWhenEmptied, maxTripsToPrune = 200, 20, 120, 300
 	name := func(writer, turn int) string { return fmt.Sprintf("%0200d-%d", writer, turn) }
 	withScene(t, clustertest.Options{}, 1, func(s *scene) {
 		c, reader := s.frontends[0], s.start()
@@ -85,6 +86,11 @@ func TestNoLeafOfALargeDirectoryIsReadAlone(t *testing.T) {
 		}
 
 		s.inCrowd(writers, *names/writers, func(c *client, writer, turn int) { c.make(dir.Ino, name(writer, turn), fs.Regular) })
+		var middles [][]byte
+		for i := range uint16(lane.Count) {
+			middles = append(middles, dir.Ino.LaneKey(i, name(writers/2, 0)))
+		}
+		s.Must(c.DB.Cut(c.Context(), middles...))
 		listBothWays("full", *names/writers*writers+1, maxTripsForAPage)
 		s.inCrowd(writers, *names/writers, func(c *client, writer, turn int) {
 			_, err := c.FS.Remove(c.Context(), c.caller(), dir.Ino, name(writer, turn))
