@@ -34,6 +34,7 @@ It was as old as wide directories, and showed only when a storm first made so ma
 
 **Where processors are the limit, trips do not count.** At 80 over 24 on 32 cores, with the first four changes, a name took 13 to 15 µs over NFS against 17 to 18.
 Over S3 it took 34 to 35 against 35 to 39 after a storm of creates, but **44 to 49 against 39 to 45** after one of PUTs. A guess that is not confirmed merges the lanes twice. That was before a read took one copy.
+With that and all the changes here, 10 front-ends on four busy cores listed 60,000 keys in 3.3 s against 4.2, once each. One page is wasted if the hint of a prefix leads to a directory that has gone.
 
 ## Why it is safe
 
