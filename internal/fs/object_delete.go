@@ -365,7 +365,13 @@ func otherDeletes(key, value []byte) (replaced, merged bool) {
 
 // pruneOne removes a link or an empty directory, if it may go.
 func (f *FS) pruneOne(ctx context.Context, c Caller, dir Ino, name string, mayGo func(*txn.Tx, *schema.Inode) bool) error {
+	return f.pruneFor(ctx, c, dir, name, false, mayGo)
+}
+
+// pruneFor is pruneOne, for a request that may want the name for a key of its own.
+func (f *FS) pruneFor(ctx context.Context, c Caller, dir Ino, name string, isWanted bool, mayGo func(*txn.Tx, *schema.Inode) bool) error {
 	_, err := f.remove(ctx, c, dir, name, schema.Entry{Prunes: true}, func(tx *txn.Tx, s *slot) error {
+		s.isWanted = isWanted
 		tx.LeaveNoTrace() // Pruning is never the answer to a request.
 		n := schema.DecodeInode(s.Ino, tx.Get(s.Ino.Key()))
 		if (n.Kind != Directory && n.Kind != Symlink) || !mayGo(tx, &n) {
@@ -393,7 +399,7 @@ func (f *FS) pruneInTheWay(ctx context.Context, c Caller, parent Attr, s *slot) 
 		err = f.pruneBelow(ctx, inside, s.Ino, mayGo)
 	}
 	if err == nil {
-		err = f.pruneOne(ctx, c.identity(), s.dir, s.name, func(_ *txn.Tx, n *schema.Inode) bool { return mayGo(n) })
+		err = f.pruneFor(ctx, c.identity(), s.dir, s.name, true, func(_ *txn.Tx, n *schema.Inode) bool { return mayGo(n) })
 	}
 	if errors.Is(err, ErrNotEmpty) {
 		return ErrIsDir

@@ -66,6 +66,12 @@ func TestADirectoryWithTooManyTombstonesIsLeftEmpty(t *testing.T) {
 		if keys := s.listKeys(fs.Query{Delimiter: "/", Limit: 10}); keys != nil {
 			s.Errorf("the listing is %q", keys)
 		}
+
+		s.do(s.put("many", "x"), s.delete("many"))
+		s.build("left/a= left/b= left/c=")
+		s.do(s.delete("left/a"), s.delete("left/b"), s.delete("left/c"))
+		s.expect("left/")
+		s.Must(s.removeBucket(s.b, s.caller()))
 	})
 }
 

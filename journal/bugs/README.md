@@ -308,6 +308,8 @@ One file for each bug that has been worked on since 7fcd523: how it showed, who 
 | [PLUS1](plus1-plus-in-a-name.md) | A move of `cat 1.jpg` copied `cat+1.jpg`, and deleted the source |
 | [PROBE1](probe1-write-back-that-had-only-begun.md) | One unreadable sector and a power cut dropped all the log before it |
 | [PROBE2](probe2-too-few-spares.md) | The sixteenth bad sector lost a whole drive |
+| [PRUNE1](prune1-last-delete-never-ends.md) | The last DELETE of a large directory outlasted every retry of its client |
+| [PRUNE2](prune2-directory-implied-again-under-a-put.md) | An older PUT implied a directory again, which a newer had pruned for its name |
 | [PULSE1](pulse1-trash-on-slow-drives.md) | With slow metadata, a move into `.trash` was refused for ever |
 | [PULSE2](pulse2-times-move-after-a-front-end-stops.md) | After a front-end stopped, a file that nobody wrote changed its mtime and its ETag |
 | [PULSE3](pulse3-slow-servers-hide-the-time.md) | One slow server in each enclosure kept front-ends out of service |
