@@ -31,14 +31,14 @@ func (b *Board) Do(ctx context.Context, j Job) (Result, error) {
 		if err != nil {
 			return Result{}, err
 		}
-		if h != nil && h.hasEnded() && h.verdict == cancelled && !j.OverridesCancel {
-			return Result{}, ErrCancelled
-		}
 		// Where there is no room, the others may be unable to end the job. It may be the one that would make room.
 		if h == nil || h.hasEnded() || !b.hasRoom() {
+			if h != nil && h.verdict == cancelled && !j.OverridesCancel {
+				return Result{}, ErrCancelled
+			}
 			p := &piece{cursor: j.Start}
-			h, err = w.begin(ctx, &j, p, h)
-			if errors.Is(err, errBegunByAnother) {
+			h, err = w.beginBeside(ctx, &j, p, h)
+			if h == nil && (errors.Is(err, errBegunByAnother) || errors.Is(err, errStopped)) {
 				continue
 			}
 			if h == nil {
@@ -63,6 +63,18 @@ func (b *Board) Do(ctx context.Context, j Job) (Result, error) {
 			return Result{h.counts, true}, nil
 		}
 	}
+}
+
+// beginBeside is begin, which ends with errStopped if the former run is still going on, and is then stopped.
+func (w *worker) beginBeside(ctx context.Context, j *Job, p *piece, former *header) (h *header, err error) {
+	if former == nil || former.state() != Running {
+		return w.begin(ctx, j, p, former)
+	}
+	err = w.untilStopped(ctx, former, func(ctx context.Context) (err error) {
+		h, err = w.begin(ctx, j, p, former)
+		return err
+	})
+	return h, err
 }
 
 // begin works on a job in memory. If a slice does not finish it, it saves the job in place of the former header, and returns the new one.

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"shoal/internal/cluster"
 	"shoal/internal/keyspace"
+	"shoal/internal/pace"
 	"shoal/internal/txn"
 )
 
@@ -17,6 +19,8 @@ const (
 	CancelLasts = time.Hour
 	// endLasts is how long the header of any other job stays after its end.
 	endLasts = time.Minute
+	// stopPoll is how often a long slice looks whether its job has been stopped.
+	stopPoll = 2 * sliceTime
 )
 
 // ErrNotRunning refuses to cancel a job that has ended, or that there never was.
@@ -66,6 +70,42 @@ func (b *Board) stop(ctx context.Context, h *header, v verdict, reason string) e
 			}
 		})
 	})
+}
+
+var errStopped = errors.New("the job has been stopped")
+
+// requireUnstopped returns errStopped if the run of h has been stopped.
+func (b *Board) requireUnstopped(ctx context.Context, h *header) error {
+	var err error
+	current := h
+	if h.verdict == unstopped {
+		current, err = b.readHeader(ctx, h.id)
+	}
+	if current != nil && current.run == h.run && current.verdict != unstopped {
+		return errStopped
+	}
+	return err
+}
+
+// untilStopped interrupts some work, and returns errStopped, if the run of h is stopped meanwhile.
+// That is for a slice which outlasts its time, as one does for as long as there is no room to save it.
+func (b *Board) untilStopped(parent context.Context, h *header, work func(context.Context) error) error {
+	ctx, interrupt := context.WithCancelCause(parent)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer interrupt(nil)
+	watcher.Go(func() {
+		for pace.Sleep(ctx, stopPoll) == nil {
+			if errors.Is(b.requireUnstopped(ctx, h), errStopped) {
+				interrupt(errStopped)
+			}
+		}
+	})
+	err := work(ctx)
+	if err != nil && errors.Is(context.Cause(ctx), errStopped) {
+		return errStopped
+	}
+	return err
 }
 
 // Cancel stops a job, and returns once it has ended. The caller of Do then gets ErrCancelled, and so does any other for CancelLasts.

@@ -14,6 +14,8 @@
 //  2. A range and its forks are saved in one transaction. A range goes in the one that tells its parent.
 //     So the records always cover the work that is left, and each step is counted once.
 //  3. No error crosses sessions. A range at which a front-end fails is referred to the caller of Do, who repeats it.
+//  4. The ranges of a job that has been stopped are cleared away, and not done. So a session reads the header
+//     after each claim, and never goes on with a range whose forks have only been cleared away.
 //
 // See journal/design/jobs.md.
 package job

@@ -22,6 +22,8 @@ const (
 	busyPoll = 250 * time.Millisecond
 	// claimGap lets a session see whether one range keeps it busy, before it takes another from the others.
 	claimGap = 50 * time.Millisecond
+	// afterFailure is how long a front-end that has failed at a range leaves the referred ones to their callers.
+	afterFailure = time.Minute
 )
 
 // A worker is one call of Do or Serve.
@@ -35,6 +37,7 @@ type worker struct {
 	slices     sync.WaitGroup
 	running    atomic.Int64
 	sliceEnded chan struct{}
+	failedAt   atomic.Pointer[time.Time]
 }
 
 func (b *Board) newWorker(ctx context.Context) *worker {
@@ -69,21 +72,36 @@ func (w *worker) pause(ctx context.Context, d time.Duration) {
 	}
 }
 
-// start works for a slice on a range that the session has claimed, in the background. A job that
-// has been stopped needs no other clearing up: each of its ranges counts as done.
+// workOn works for a slice on a range that the session has claimed, and returns what is left of it.
+// A job that has been stopped needs no other clearing up: each of its ranges counts as done.
+func (w *worker) workOn(ctx context.Context, h *header, s *savedRange, open Opener) (*piece, error) {
+	p := s.piece()
+	// h is older than the claim. The range's forks may have been cleared away since, and not done.
+	err := w.requireUnstopped(ctx, h)
+	if err == nil {
+		err = w.untilStopped(ctx, h, func(ctx context.Context) (err error) {
+			slice := &Slice{worker: w, header: h}
+			if slice.step, err = open(ctx, h.spec); err != nil {
+				return err
+			}
+			return slice.work(ctx, p)
+		})
+	}
+	if errors.Is(err, errStopped) {
+		return &piece{counts: p.counts}, nil
+	}
+	return p, err
+}
+
+// start calls workOn in the background, and gives the range back.
 func (w *worker) start(ctx context.Context, h *header, s *savedRange, open Opener, fail func(error)) {
 	w.running.Add(1)
 	w.slices.Go(func() {
-		p := &piece{counts: s.counts}
-		var err error
-		if h.verdict == unstopped {
-			p = s.piece()
-			slice := &Slice{worker: w, header: h}
-			if slice.step, err = open(ctx, h.spec); err == nil {
-				err = slice.work(ctx, p)
-			}
-		}
+		p, err := w.workOn(ctx, h, s, open)
 		refers := err != nil && ctx.Err() == nil
+		if refers {
+			w.failedAt.Store(new(time.Now()))
+		}
 		if err = errors.Join(err, w.giveBack(h, s, p, refers)); err != nil && ctx.Err() == nil {
 			fail(err)
 		}
@@ -109,6 +127,13 @@ func (b *Board) Serve(ctx context.Context) {
 	}
 }
 
+// servesReferred reports whether Serve takes a job's referred ranges too. The purpose of a job
+// that is not attended may have gone, and then nobody calls Do again.
+func (w *worker) servesReferred(h *header) bool {
+	failedAt := w.failedAt.Load()
+	return h.verdict != unstopped || (h.attendant == 0 && (failedAt == nil || time.Since(*failedAt) > afterFailure))
+}
+
 // serveOne starts a slice if it can, and returns how long to wait before the next.
 func (w *worker) serveOne(ctx context.Context) (time.Duration, error) {
 	if !w.isEnabled() || w.session.Serving() != nil {
@@ -130,7 +155,7 @@ func (w *worker) serveOne(ctx context.Context) (time.Duration, error) {
 			continue
 		}
 		pause = busyPoll
-		s, claimErr := w.claim(ctx, h, h.verdict != unstopped)
+		s, claimErr := w.claim(ctx, h, w.servesReferred(h))
 		if s != nil {
 			w.start(ctx, h, s, open.(Opener), func(err error) {
 				if !errors.Is(err, ErrRefer) {
