@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -63,6 +64,25 @@ func TestAPathCostsOneCallAtAnyDepth(t *testing.T) {
 	s.wantCalls(network, "the unlink of a file that the kernel lacks", 2, func() { s.check(unix.Unlink(dir + "/unseen")) })
 	s.awaitCalls(network, "a stat", 2, func() { s.check(unix.Stat(dir+"/old", &stat)) })
 	s.awaitCalls(network, "a read", 3, func() { s.wantContent(dir+"/old", content) })
+}
+
+func TestACreateThroughALinkIntoTheMountNeedsNoLookup(t *testing.T) {
+	s, network := newLoneDistantScene(t)
+	s.mkdirs(s.here, "/team", "/team/run")
+	home := t.TempDir()
+	s.check(os.Symlink(s.here+"/team", home+"/shared"))
+	s.check(os.Symlink("shared/run", home+"/checkpoints"))
+	s.check(create(home+"/checkpoints/first", 0))
+	var lookups atomic.Int32
+	network.beforeLookup.Store(new(func([]byte) { lookups.Add(1) }))
+	made := 0
+	s.eventually("a create takes no lookup", func() bool { // The kernel may have dropped the links from its caches.
+		lookups.Store(0)
+		made++
+		s.check(create(fmt.Sprint(home, "/checkpoints/", made), 0))
+		return lookups.Load() == 0
+	})
+	s.wantContent(s.there+"/team/run/1", nil)
 }
 
 // Each call of a loop has the same registers and the same path.
@@ -144,6 +164,15 @@ func TestACreateOfANameThatIsTakenOpensWhatHasIt(t *testing.T) {
 		t.Errorf("the descriptor has %+v, and the name %+v", got.Sys(), want.Sys())
 	}
 
+	here, there = take(file)
+	var cached unix.Statx_t
+	descriptor := must(unix.Open(here, unix.O_WRONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o644))
+	s.check(unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &cached))
+	s.check(unix.Close(descriptor))
+	if want := must(os.Stat(there)).Sys().(*syscall.Stat_t); cached.Ino != want.Ino || cached.Size != 3 {
+		t.Errorf("the kernel has inode %d with %d bytes, want %d", cached.Ino, cached.Size, want.Ino)
+	}
+
 	here, _ = take(file)
 	mapped := must(unix.Mmap(int(s.open(here, os.O_RDWR|os.O_CREATE).Fd()), 0, 3, unix.PROT_READ, unix.MAP_PRIVATE))
 	if got := s.copyOf(mapped); got != "old" {
@@ -215,6 +244,18 @@ for call, name, error in [(os.unlink, "/absent", FileNotFoundError), (os.unlink,
         pass
 `, s.here+"/dir")
 	s.check(job.Wait())
+}
+
+func TestAReadOnlyExportTellsWhichNamesExist(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.fill(s.there+"/kept", 1)
+	s.check(os.Chmod(s.there+"/kept", 0o777))
+	s.operate("export", "add", "/kept", "--network", "127.0.0.0/8", "--read-only")
+	dir := mounttest.Start(t, s.binary, s.source()+"kept").Dir
+	s.wantError(unix.Unlink(dir+"/absent"), unix.ENOENT)
+	s.wantError(create(dir+"/0", unix.O_EXCL), unix.EEXIST)
+	s.wantError(create(dir+"/new", 0), unix.EROFS)
+	s.wantError(unix.Unlink(dir+"/0"), unix.EROFS)
 }
 
 func TestAProgramThatIsKilledInItsCreateEndsAndTruncatesNothing(t *testing.T) {
