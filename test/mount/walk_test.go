@@ -166,7 +166,7 @@ func TestACreateOfANameThatIsTakenOpensWhatHasIt(t *testing.T) {
 
 	here, there = take(file)
 	var cached unix.Statx_t
-	descriptor := must(unix.Open(here, unix.O_WRONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o644))
+	descriptor := must(unix.Open(here, unix.O_RDWR|unix.O_CREAT|unix.O_CLOEXEC, 0o644))
 	s.check(unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &cached))
 	s.check(unix.Close(descriptor))
 	if want := must(os.Stat(there)).Sys().(*syscall.Stat_t); cached.Ino != want.Ino || cached.Size != 3 {
@@ -184,7 +184,7 @@ func TestACreateOfANameThatIsTakenOpensWhatHasIt(t *testing.T) {
 	s.check(create(here, unix.O_TRUNC))
 	s.wantContent(there, nil)
 
-	here, there = take(file)
+	here, _ = take(file)
 	s.wantError(create(here, unix.O_EXCL|unix.O_TRUNC), unix.EEXIST)
 	s.wantContent(here, []byte("old"))
 
