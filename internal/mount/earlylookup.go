@@ -37,7 +37,8 @@ const earlyLookupLimit = 10 * time.Second
 func (r *request) lookUpEarly(dirs []*node) {
 	fs, dir, purpose := r.fs, dirs[len(dirs)-1], r.walk.Call.Purpose
 	isWanted := purpose == walk.Inspect || (purpose == walk.Create && dir.hasTakenNames.Load())
-	if !isWanted || r.walk.Early != nil {
+	// A second try has no third, so its file must have as little time as can be to go before it is opened.
+	if !isWanted || r.walk.Early != nil || fs.trails.mayBeSecondTry(r.caller.Pid) {
 		return
 	}
 	early := &earlyLookup{before: map[*node]*dirView{}, done: make(chan struct{})}
