@@ -104,13 +104,13 @@ func (all *removals) isCrowded(thread uint32) bool {
 }
 
 // mayBeSent comes before step 2, and is false if that may not be taken.
-func (all *removals) mayBeSent(u *removal) bool {
+func (all *removals) mayBeSent(u *removal, dir *node, dirAttr nfsclient.Attr) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if all.isHeldLocked() {
+	if latest, _, _ := dir.latest(); all.isHeldLocked() || rightsOf(latest) != rightsOf(dirAttr) {
 		return false
 	}
-	u.ended = make(chan struct{})
+	u.ended, u.dirAttr = make(chan struct{}), dirAttr
 	return true
 }
 
@@ -214,11 +214,11 @@ func (r *request) continueRemoval(dirAttr nfsclient.Attr) error {
 	case u.step == lookedUp || u.step == lookedUpAgain:
 		u.step++
 		return nil
-	case u.step == refused && u.walkBegan.Equal(r.walk.Began) && r.isAtLastName(u.at.name) && all.mayBeSent(u):
+	case u.step == refused && u.walkBegan.Equal(r.walk.Began) && r.isAtLastName(u.at.name) && all.mayBeSent(u, r.node, dirAttr):
 		r.fs.trails.swapMayBeSecondTry(thread, false)
 		err := r.remove(u.at.name)
 		if err == nil {
-			u.step, u.dirAttr = removed, dirAttr
+			u.step = removed
 			return nil
 		}
 		all.replace(thread, nil)

@@ -119,6 +119,12 @@ func (w *Walk) MayChangeIn(dir ID, name string) bool {
 	return isReady && dir == w.dir && name == lastNameOf(w.Call.Path)
 }
 
+// HoldsNoLock reports whether the last check is sure to be one of the path's, which the kernel makes without a lock.
+func (w *Walk) HoldsNoLock() bool {
+	isOnTheWay := len(w.names) > 0 && w.checks == 1
+	return w.Call.Purpose == Inspect || (isOnTheWay && (w.Call.Purpose == Create || w.Call.Purpose == Unlink))
+}
+
 // Split reports whether a form of the call's path ends with the directories that the walk has passed, and one more name.
 // That name is certain to be in the last of them if prefix, the part of the path before them, leads to the directory start.
 func (w *Walk) Split(path string) (prefix string, start ID, isSplit bool) {
