@@ -22,8 +22,8 @@ import (
 //  2. The CREATE is answered at once, with a provisional id, and its call starts.
 //  3. The GETATTR waits for that call. It brings the true attributes and inode number, or the error.
 //
-// If the name turns out to be taken, the file that has it is opened under that id. If that cannot be, as when the kernel has
-// the file under another id, the GETATTR gets ESTALE. The kernel then tries once more, and is served without these steps.
+// If the name turns out to be taken, the file that has it is opened under that id. If the kernel has that under another id,
+// or must judge the open itself, the GETATTR gets ESTALE. The kernel then tries once more, and is served without these steps.
 //
 // Invariant: the open returns only when the cluster has answered. See journal/design/creates-outside-the-lock.md.
 
@@ -130,8 +130,8 @@ func (r *request) openExisting(name string, flags uint32, c *creation, out *fuse
 		return nfsclient.ErrExist
 	case file.Attr.Type != nfsclient.Regular:
 		return nfsclient.ErrStale // The kernel starts again, and finds what is there.
-	case c != nil && r.node.isSticky():
-		return nfsclient.ErrStale // It must judge the open by the file's true owner: see fs.protected_regular.
+	case c != nil && r.needsKernelsVerdict(file.Attr, flags):
+		return nfsclient.ErrStale
 	}
 	if err := r.awaitMakerOf(file.Attr); err != nil {
 		return err
@@ -161,6 +161,13 @@ func (r *request) openExisting(name string, flags uint32, c *creation, out *fuse
 		file.Attr = n.inKernel().shown
 	}
 	return r.enterAndOpen(name, file, askedAt, flags, out)
+}
+
+// needsKernelsVerdict reports whether the kernel might refuse the open of a file that exists, although the cluster allows it.
+// Only it knows the caller's capabilities, fs.protected_regular, and whether a sandbox forbids truncation.
+func (r *request) needsKernelsVerdict(file nfsclient.Attr, flags uint32) bool {
+	const readAndWrite = 0o600
+	return flags&syscall.O_TRUNC != 0 || file.UID != r.caller.Uid || file.Mode&readAndWrite != readAndWrite
 }
 
 // retainFor gives a file's node the id of a creation, unless that is nil. It fails with ErrStale if the node has another.

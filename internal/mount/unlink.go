@@ -222,9 +222,6 @@ func (r *request) continueRemoval(dirAttr nfsclient.Attr) error {
 			return nil
 		}
 		all.replace(thread, nil)
-		if errors.Is(err, nfsclient.ErrStale) { // The directory has gone during this call, and the kernel will not try a third time.
-			return nfsclient.ErrNoEnt
-		}
 		return err
 	default:
 		all.replace(thread, nil)
@@ -272,6 +269,15 @@ func (r *request) remove(name string) error {
 		if _, absence := client.Lookup(r.ctx, r.node.handle, name); errors.Is(absence, nfsclient.ErrNoEnt) {
 			return absence
 		}
+	}
+	return r.absentIfStale(err)
+}
+
+// absentIfStale is for the cluster's answer about a name. The walk has found its directory in place, so that has gone
+// during this call. A crowded unlink has had its one ESTALE already, and the kernel would not try a third time.
+func (r *request) absentIfStale(err error) error {
+	if r.walk.Call.Purpose == walk.Unlink && errors.Is(err, nfsclient.ErrStale) {
+		return nfsclient.ErrNoEnt
 	}
 	return err
 }

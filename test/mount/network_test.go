@@ -39,6 +39,8 @@ type network struct {
 	beforeLookup atomic.Pointer[func(call []byte)]
 	// beforeView is the same for each call that asks about directories.
 	beforeView atomic.Pointer[func()]
+	// duringLookup is called once, before the next LOOKUP is passed on. Other calls overtake that.
+	duringLookup atomic.Pointer[func()]
 	// beforeGetAttr is called before each GETATTR. Until it returns, that connection's later calls wait too.
 	beforeGetAttr atomic.Pointer[func()]
 	// failsViews answers each of those with an I/O error.
@@ -147,6 +149,15 @@ func (n *network) join(near net.Conn, frontend string) {
 			}
 			if race := n.beforeLookup.Load(); race != nil && program == nfsclient.ProgramNFS && procedure == procLookup {
 				(*race)(call)
+			}
+			if program == nfsclient.ProgramNFS && procedure == procLookup {
+				if race := n.duringLookup.Swap(nil); race != nil {
+					go func() {
+						(*race)()
+						writeRecord(far, call)
+					}()
+					return nil
+				}
 			}
 			if program == nfsclient.ProgramNFS && procedure == procWrite && n.keepsWrite.Swap(false) {
 				n.keptWrite <- call

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -502,4 +503,41 @@ func TestAnUnseenReaderOfAGrowingFileFindsNoZerosOnOldLinux(t *testing.T) {
 	unseeing := s.binaryUnder("unshare", "--pid --kill-child")
 	s.here = mounttest.Start(t, unseeing, "nfs://"+network.listener.Addr().String()+"/", "--as-on-old-linux").Dir
 	s.readGrowingFileBesideChmod(100)
+}
+
+// The directory is closed just after a REMOVE has been served, and another thread brings the kernel its new mode.
+func TestAnUnlinkThatIsRefusedHasRemovedNothing(t *testing.T) {
+	openbug.OnRequest(t, "UNLINK1", `has gone, although its unlink was refused`)
+	const script = `
+os.setuid(1234)
+refused = []
+def unlink(name):
+    try: os.unlink(f"{sys.argv[1]}/{name}")
+    except PermissionError: refused.append(name)
+threads = [threading.Thread(target=unlink, args=(name,)) for name in range(16)]
+for thread in threads: thread.start()
+for thread in threads: thread.join()
+step()
+for name in refused:
+    if not os.path.exists(f"{sys.argv[1]}/{name}"): sys.exit(f"{name} has gone, although its unlink was refused")
+`
+	s, network := newLoneDistantScene(t)
+	for round := range 10 {
+		dir := fmt.Sprint("/", round)
+		s.fill(s.there+dir, 16)
+		s.check(os.Chmod(s.there+dir, 0o777))
+		var removed atomic.Int32
+		network.afterEachRemove.Store(new(func() {
+			time.Sleep(20 * time.Millisecond)
+			if removed.Add(1) == 4 {
+				os.Chmod(s.there+dir, 0o700)
+				os.Stat(s.here + dir)
+			}
+		}))
+		job := s.startJob(script, s.here+dir)
+		job.awaitStep()
+		s.check(os.Chmod(s.there+dir, 0o777))
+		job.goOn()
+		s.check(job.Wait())
+	}
 }
