@@ -214,7 +214,7 @@ func (r *request) continueRemoval(dirAttr nfsclient.Attr) error {
 	case u.step == lookedUp || u.step == lookedUpAgain:
 		u.step++
 		return nil
-	case u.step == refused && u.walkBegan.Equal(r.walk.Began) && r.isAtLastName(u.at.name) && all.mayBeSent(u):
+	case u.step == refused && r.isSecondWalkOf(u) && r.isAtLastName(u.at.name) && all.mayBeSent(u):
 		r.fs.trails.swapMayBeSecondTry(thread, false)
 		err := r.remove(u.at.name)
 		if err == nil {
@@ -230,6 +230,11 @@ func (r *request) continueRemoval(dirAttr nfsclient.Attr) error {
 		all.noteComer(thread)
 	}
 	return nil
+}
+
+// isSecondWalkOf is false too if that walk has another id for the directory, as after a move. Step 3 would not be recognised.
+func (r *request) isSecondWalkOf(u *removal) bool {
+	return u.walkBegan.Equal(r.walk.Began) && u.at.parent == r.nodeID
 }
 
 func (fs *fileSystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {

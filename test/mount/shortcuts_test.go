@@ -3,6 +3,7 @@ package mount
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -116,4 +117,19 @@ func TestAnUnlinkWhoseDirectoryGoesElsewhereFindsNothing(t *testing.T) {
 	}))
 	network.beforeRemove.Store(&remake)
 	s.wantError(unix.Unlink(s.here+"/dir/absent"), unix.ENOENT)
+}
+
+// The kernel has the directory under its old name, so each walk of an unlink is lent another id for it.
+func TestUnlinksInADirectoryThatAnotherMachineHasMovedTellOfTheirSuccess(t *testing.T) {
+	const files = 16
+	s, _ := newDistantScene(t)
+	s.mkdirs(s.there, "/finished")
+	for round := range 5 {
+		from, to := fmt.Sprint("/", round), fmt.Sprint("/finished/", round)
+		s.fill(s.here+from, files)
+		s.check(unix.Rename(s.there+from, s.there+to))
+		if outcomes := inParallel(files, func(i int) error { return unix.Unlink(fmt.Sprint(s.here, to, "/", i)) }); outcomes[nil] != files {
+			t.Fatalf("the outcomes are %v, and the directory has %v", outcomes, s.names(s.there+to))
+		}
+	}
 }
