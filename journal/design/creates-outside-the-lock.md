@@ -32,13 +32,34 @@ Its holder made three calls in turn: a check of rights, a LOOKUP and the change.
 An `rmdir` could still come between the REMOVE and the kernel's second UNLINK, which then gave ENOENT. So it waits for those, by an ESTALE of its own.
 **Wrong guess:** that one wait would do. On a busy machine more unlinks left the lock during it, and the test failed. None may now while an `rmdir` is under way.
 
+**Wrong guess:** that it was enough to answer the last check with the directory's old rights. The kernel ignores that reply if another thread's has come since. Beside a `chmod`, 4 unlinks of 350 got EACCES with their files gone.
+The kernel is now kept from taking narrower rights until those unlinks have been told.
+
 ## What each change gains
 
-CREATEFIGURES
+A sixth of the whole size: 12 front-ends, 6 enclosures, 10 mounts with `write-behind` and 312 writers, all on five cores of a busy machine. Each row is one run of two rounds, in this order. NFS calls ran first and last, and show the noise.
+
+| | Stall, s | Restore | Delete | Writers at the lock | DIRS; LOOKUPs for a file |
+|---|---|---|---|---|---|
+| NFS calls | 2.26, 2.18 | 1.37, 1.23 | 1.34 | | |
+| Before | 4.95, 6.45 | 1.80, 2.28 | 8.30 | 92% | 4.25; 1.19 |
+| + one question for a path | 3.30, 3.51 | 1.63, 1.15 | 4.74 | 91% | 1.00; 1.21 |
+| + the create outside the lock | 3.44, 3.51 | 1.80, 1.61 | 7.48 | 70% | 0.76; 1.22 |
+| + no lookup before a change | 2.88, 2.92 | 1.50, 1.50 | 5.90 | 0% | 0.39; 0.11 |
+| + unlinks in a second walk, and early lookups | 2.66, 3.03 | 1.60, 2.07 | 1.53 | 0% | 0.36; 0.10 |
+| NFS calls | 1.56, 1.64 | 0.87, 1.21 | 1.31 | | |
+
+The lookups that are left are the samples'. In a storm of files of 4 KiB, each took 7.2 messages between nodes, where the review counted 26 and NFS calls take 5.5.
+At 80 over 24 on the same busy machine, nothing hung, and 64 mounts stalled for 7.2 and 7.5 s. NFS calls took 7.9 and 4.5.
+
+On 128 machines, 192 mounts stalled for 13.2 s twice, where they had taken 54, and NFS calls for 13.5 and 11.4. Restores took 12.5 and 13.2 s, against 9.0 and 9.7.
+**The delete took 12.6 s against 4.1,** from one client with four cores. **The samples' slowest 1% took 3.5 s during a save, against 0.28.** The clients were then nearly out of CPU.
 
 ## What is left
 
 - **CPU.** With every node, mount and writer on the same cores, that is now the limit. A small file takes about 16 of the kernel's requests, and an unlink in a crowd about 20. A quarter of a mount's CPU is Go's scheduler and its monitor thread. A timer slack of 2 ms for that thread gained nothing that could be measured.
-- **UNLINK1.** The kernel checks the directory's rights again after the REMOVE. It is told the old ones, but ignores that reply if another thread's has just brought the new. The unlink then gets EACCES. No request can make the kernel skip that check.
+  On the 128 machines the mounts took about 9 s of CPU for each GB. One machine, with the same files for each mount, took 1.4 s, mostly in three copies and with no single large item. To fault the write-behind memory in again added a tenth or so. The difference is not explained.
+- While old rights are kept from the kernel, for about one round trip, it may let a `cd` into a directory that has just been closed. The cluster judges every call there.
+- A create whose name is taken uses up the kernel's one second try. With 18 threads making, renaming and removing six names, about one `open` with `O_CREAT` in 500 got ESTALE on an emulated Linux 6.1. Before, it was none in 423 there, and one in 2,000 on 7.3.
 - inotify hears of a file when the CREATE is answered, and so also of one that the cluster refuses.
 - A lone thread's create still takes two round trips, since the path is confirmed first. Under a symbolic link within the mount, or where SELinux enforces, the lookup is made, and under the lock.

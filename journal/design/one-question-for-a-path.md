@@ -37,7 +37,17 @@ So it counts only if every directory has the ctime with which it was last seen. 
 
 ## What it gains, and costs
 
-WALKFIGURES
+Python, four directories deep, on five cores of a busy machine. Each figure is one run, and they were not strictly in turn. Creates call `fsync`. `ceph-fuse` 16 has its defaults, and three OSDs in memory.
+
+| A second | `stat` | Read | Samples, 8 at once | Create | ...8 at once | `unlink` |
+|---|---|---|---|---|---|---|
+| Requests, before; now | 7; 2 | 9; 4 | 9.6; 4.1 | 10; 4 | | 8; 2 |
+| Before | 278, 93 | 195, 66 | 677, 451 | 174, 153 | 391, 334 | 199, 210 |
+| Now, with no early LOOKUP | 506 | 262 | 773 | 207 | 931 | 293 |
+| Now | 860, 718, 826, 544 | 335, 288, 336, 249 | 1,080, 1,064, 1,037, 1,103 | 242, 125, 146, 217 | 970, 743, 548, 690 | 379, 382, 322, 286 |
+| `ceph-fuse` | 983, 1,017, 1,330, 884 | 364, 360, 582, 389 | 947, 886, 801, 1,246 | 332, 267, 241, 270 | 882, 768, 705, 1,005 | 277, 229, 296, 485 |
+
+**The aim was twice `ceph-fuse` for `stat`, and it is missed:** the mount has about three quarters of its rate, and is level for samples and unlinks.
 
 The kernel's requests stay: eleven for that `stat`, and a look at the caller for six of them. They are now most of its time. Only a cache in the kernel removes them, so `dir-cache` is still quicker, and still not recommended.
 A mount that may not trace, or runs before Linux 5.10, makes the calls that it made before.
