@@ -13,7 +13,7 @@ Its holder made three calls in turn: a check of rights, a LOOKUP and the change.
 |---|---|
 | The check of rights under the lock | It continues [the walk](one-question-for-a-path.md), so the view that the call has fetched answers it |
 | When may a lookup be told ENOENT with no call? | The prototype compared the path's last two names, and a symbolic link could fool it. Now the names that were looked up must be the end of the path, and `openat2` with `RESOLVE_CACHED` must lead from the caller's root to where they began. The kernel must also have made its second check, which it leaves out on a read-only bind mount, and the mode must allow the create |
-| The name is taken | The prototype answered ESTALE. But the kernel tries only once more, so one more race would have reached the program. The file is now opened under the provisional id, unless the kernel has it under another. The directory's next lookups then ask, until one finds a name free |
+| The name is taken | The prototype answered ESTALE. But the kernel tries only once more, so one more race would have reached the program. The caller's own file is opened under the provisional id, unless the kernel has it under another, or it is to be truncated. Any other gets ESTALE, so that the kernel judges the open. The directory's next lookups then ask, until one finds a name free |
 | The cluster refuses the create, as on a read-only export | The name may exist all the same, so it is looked up |
 | Another thread finds the new file first, perhaps under a name that another machine has given it | It would get a second id. A lookup that finds an unknown file with a fresh ctime waits for the creates that have no answer |
 | The program is killed | Its create is cancelled, or a late one could truncate the file of the job's next run |
@@ -35,6 +35,26 @@ An `rmdir` could still come between the REMOVE and the kernel's second UNLINK, w
 ## What each change gains
 
 CREATEFIGURES
+
+## Trying to break it
+
+Somebody who had not written it found these. Each is fixed, and has a test in `test/mount/shortcuts_test.go` that failed before.
+
+| Find | Cause |
+|---|---|
+| An `open` with `O_CREAT` emptied a file that Landlock or `O_NOATIME` forbade it to, and root without capabilities opened private files | The kernel checks no rights for a file that it believes to be new. The cluster knows only the caller's ids |
+| After another machine had moved their directory, 13 of 16 parallel unlinks removed their file and got ESTALE | Each walk was lent another id for the directory, so the last step was taken for a new unlink |
+| So did 23 of 24 of `./name` | The name was removed at the check for the dot, and the next check ended that removal |
+| An unlink got ESTALE if its directory went during its second walk | The kernel's one retry had been spent |
+| With `O_RDWR` the kernel kept the provisional inode number and size | A notice made it ignore the GETATTR |
+| `./name` was taken for free on a read-only bind mount; a staged tree showed old children under its new name | The dot's check passed for the create's; a view was older than the move |
+
+These showed nothing wrong:
+
+- Random calls by three users on four mounts, against a local directory: 4,800 in turn, and more on Linux 6.1 and with front-ends of 25d8cf4e. Also fsx, git, tar, make, SQLite, and the 922 checks of pjdfstest for `open`, `unlink` and `rmdir`.
+- Crowds of creates and unlinks through bind mounts, symbolic links, `/proc` and a `chroot`; 216 kills during `open`; a full quota; snapshots.
+- Eight writers behind proxies that held bulk calls or their replies for 1 to 3.5 s, and then delivered them, while another mount overwrote and truncated. 14 connections were withdrawn. The same with front-ends paused for 0.7 to 2 s.
+- libnfs and Linux's client behind a balancer, with front-ends that were built to shed twice a second: 49 connections were shed, no reply was cut, and all bytes were right.
 
 ## What is left
 

@@ -133,3 +133,18 @@ func TestUnlinksInADirectoryThatAnotherMachineHasMovedTellOfTheirSuccess(t *test
 		}
 	}
 }
+
+// The kernel checks the directory once more for each dot.
+func TestUnlinksByRelativePathsTellOfTheirSuccess(t *testing.T) {
+	const files = 16
+	s, _ := newDistantScene(t)
+	s.mkdirs(s.here, "/top")
+	for i, prefix := range []string{"", "./", "././", "../3/", "../../top/./4/"} {
+		name := fmt.Sprint("/top/", i)
+		s.fill(s.here+name, files)
+		dir := int(s.open(s.here+name, os.O_RDONLY).Fd())
+		if outcomes := inParallel(files, func(i int) error { return unix.Unlinkat(dir, fmt.Sprint(prefix, i), 0) }); outcomes[nil] != files {
+			t.Errorf("after %q the outcomes are %v, and the directory has %v", prefix, outcomes, s.names(s.there+name))
+		}
+	}
+}

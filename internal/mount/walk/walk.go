@@ -115,7 +115,9 @@ func (w *Walk) NoteSecondTry() {
 // MayChangeIn reports whether the call's lookup of a name is likely to be followed by its change in a directory.
 func (w *Walk) MayChangeIn(dir ID, name string) bool {
 	// Without the second check the kernel will not create, as on a read-only bind mount.
-	isReady := w.Call.Purpose == Unlink || (w.Call.Purpose == Create && w.checks == w.Call.checksBeforeCreate())
+	isReady := w.Call.Purpose == Create && w.checks == w.Call.checksBeforeCreate()
+	// An unlink makes that one only after its lookup. The check for a dot must not pass for the last.
+	isReady = isReady || (w.Call.Purpose == Unlink && w.checks == w.Call.checksBeforeCreate()-1)
 	return isReady && dir == w.dir && name == lastNameOf(w.Call.Path)
 }
 
