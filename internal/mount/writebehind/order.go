@@ -152,6 +152,10 @@ func (f *File) startSending(b *block, only *pool.Link) {
 		f.sending--
 		b.sentOn = nil
 		f.isStreaming = err == nil && result.Committed == nfsclient.Unstable
+		if f.isLate {
+			f.noteProgress()
+		}
+		f.isLate = err == nil && link.WritePace() != pool.Prompt
 		switch {
 		case errors.Is(err, pool.ErrOverdue):
 			// An unstable copy that lost its race with the first would be dropped, and all that had followed it too.

@@ -171,3 +171,21 @@ func TestBlocksThatWereLostWithTheirFrontendGoAgainAsAStream(t *testing.T) {
 		t.Errorf("%+v was followed by %+v", first, again)
 	}
 }
+
+func TestAWriterIsHeldBackWhileItsBlocksOnlyQueue(t *testing.T) {
+	t.Parallel()
+	cluster := pooltest.New(t, 1)
+	s, frontend := newSceneIn(t, cluster), cluster.Frontends()[0]
+	s.Budget = memory.NewBudget(maxBlocks * memory.MaxBuffer)
+	frontend.Delay(600 * time.Millisecond)
+	s.write(0, 2*memory.MaxBuffer)
+	pooltest.Await(t, "the second block follows a late answer", func() bool { return len(cluster.Writes()) == 2 })
+	for range maxUnsent + 2 {
+		s.write(len(s.model), memory.MaxBuffer)
+	}
+	if sent := len(cluster.Writes()); sent < 3 {
+		t.Errorf("the writer has got %d blocks ahead", maxUnsent+4-sent)
+	}
+	frontend.Delay(0)
+	s.flushAndFindNoHole()
+}
