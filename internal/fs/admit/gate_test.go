@@ -227,3 +227,47 @@ func TestManyFrontEndsShareTheLeastTurns(t *testing.T) {
 		}
 	}
 }
+
+// overload has so many parts begin at once. It returns the longest that one was left unread, and when the first tenth had ended.
+func overload(t *testing.T, parts int) (longestSilence, tenthEnded time.Duration) {
+	uploads, s, start := NewUploadGate(), newSlowStore(), time.Now()
+	var writes Gate
+	var mu sync.Mutex
+	var ends []time.Duration
+	var all sync.WaitGroup
+	for range parts {
+		all.Go(func() {
+			lastRead := start
+			receive := func() {
+				mu.Lock()
+				defer mu.Unlock()
+				longestSilence = max(longestSilence, time.Since(lastRead))
+				lastRead = time.Now()
+			}
+			uploadPart(t.Context(), uploads, &writes, receive, func() { s.store(1) })
+			mu.Lock()
+			defer mu.Unlock()
+			ends = append(ends, time.Since(start))
+		})
+	}
+	all.Wait()
+	return longestSilence, ends[parts/10]
+}
+
+func TestNoUploadOfALongCheckpointIsLeftUnreadForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const parts = 50 // which take 20 s
+		if silence, _ := overload(t, parts); silence >= 10*time.Second { // the time-out of shoal bench
+			t.Errorf("one was for %v", silence)
+		}
+	})
+}
+
+func TestSomeUploadsEndHoweverManyWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const parts = 500
+		if _, tenth := overload(t, parts); tenth > parts*BlocksAhead*blockTime/3 {
+			t.Errorf("a tenth of them had ended only after %v", tenth)
+		}
+	})
+}
