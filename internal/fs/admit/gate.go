@@ -44,7 +44,6 @@ type queue struct {
 	place   *list.Element // in gate.order
 	waiting list.List     // of *applicant, oldest first; bounded by the callers
 	passed  int           // times in a row that the oldest has been passed over
-	brief   int           // runs in a row that have been brief
 }
 
 type clientKey struct{}
@@ -76,18 +75,12 @@ type applicant struct {
 	turns    float64
 	since    time.Time
 	admitted chan struct{}
-	// isUpload says that it can be let in for a brief run, and isBrief that it has been.
-	isUpload, isBrief bool
 }
 
 // Enter waits for turns, which the caller must give back to leave.
 func (g *Gate) Enter(ctx context.Context, turns float64) error {
-	return g.enter(ctx, &applicant{turns: turns})
-}
-
-func (g *Gate) enter(ctx context.Context, a *applicant) error {
 	defer delay.Admission.Begin(1).End()
-	a.since, a.admitted = time.Now(), make(chan struct{})
+	a := &applicant{turns, time.Now(), make(chan struct{})}
 	g.Mu.Lock()
 	q := g.queueFor(ctx)
 	place := q.waiting.PushBack(a)
@@ -103,7 +96,7 @@ func (g *Gate) enter(ctx context.Context, a *applicant) error {
 	defer g.Mu.Unlock()
 	select {
 	case <-a.admitted:
-		g.Taken -= a.turns
+		g.Taken -= turns
 	default:
 		g.remove(q, place)
 	}
@@ -177,11 +170,8 @@ func (g *Gate) admit() {
 	for g.order.Len() > 0 {
 		q := g.order.Front().Value.(*queue)
 		next := q.waiting.Front()
-		oldest, passed, brief := next.Value.(*applicant), 0, 0
-		switch waited := time.Since(oldest.since); {
-		case oldest.isUpload && waited >= longSilence && q.brief < briefInARow:
-			passed, brief = q.passed, q.brief+1
-		case g.Patience > 0 && q.passed+1 < oldestOneIn && waited >= g.Patience:
+		passed := 0
+		if g.Patience > 0 && q.passed+1 < oldestOneIn && time.Since(next.Value.(*applicant).since) >= g.Patience {
 			next = q.waiting.Back()
 			passed = q.passed + 1
 		}
@@ -190,8 +180,7 @@ func (g *Gate) admit() {
 			return
 		}
 		g.Taken += a.turns
-		q.passed, q.brief = passed, brief
-		a.isBrief = brief > 0
+		q.passed = passed
 		g.order.MoveToBack(q.place)
 		g.remove(q, next)
 		close(a.admitted)
@@ -260,12 +249,6 @@ const (
 	// the places admit more than a run each in GateTime, and their gate widens, unless it is
 	// the storing that holds them up. No number of slow clients can then keep out the rest.
 	BlockPatience = 40 * time.Millisecond
-
-	// A client that can send nothing for long takes its front-end for dead. So an upload that has waited for longSilence
-	// is read for briefBlocks, which frees enough of a socket's buffer to wake its writer. After briefInARow
-	// such runs comes a whole one, so some uploads end however long the queue is.
-	longSilence              = 4 * time.Second
-	briefBlocks, briefInARow = 2, 8
 )
 
 func NewUploadGate() *Gate { return &Gate{least: MinUploads, Patience: UploadPatience} }
@@ -308,17 +291,13 @@ func (p *Pass) Read(ctx context.Context, read func() (int, error)) (hasTurn bool
 }
 
 func (p *Pass) beginRun(ctx context.Context) error {
-	a := &applicant{turns: 1, isUpload: true}
-	if err := p.Uploads.enter(ctx, a); err != nil {
+	if err := p.Uploads.Enter(ctx, 1); err != nil {
 		return err
 	}
 	p.hasPlace = true
 	p.runLeft = BlocksAhead
-	if a.isBrief {
-		p.runLeft = briefBlocks
-	}
 	if p.Left > 0 {
-		p.runLeft = int(min((p.Left+LargeBlock-1)/LargeBlock, int64(p.runLeft)))
+		p.runLeft = int(min((p.Left+LargeBlock-1)/LargeBlock, BlocksAhead))
 	}
 	p.patience = time.Duration(p.runLeft) * BlockPatience
 	return nil
