@@ -152,8 +152,9 @@ func (r *request) getObject() error {
 	if body.Len() == 0 {
 		return r.respondWith(&d.selected)
 	}
+	finish := r.refuseAtOnce()
 	_, err = body.WriteTo(d)
-	return err
+	return finish(err)
 }
 
 // A download begins its response with the first of its bytes, so that a failure
@@ -164,13 +165,13 @@ type download struct {
 }
 
 func (d *download) Write(p []byte) (int, error) {
+	if d.transfer.keep(); d.transfer.isRefused() {
+		return 0, errShed // It must touch nothing else: see refuseAtOnce.
+	}
 	if err := d.reauthorize(); err != nil {
 		return 0, err
 	}
 	if !d.responded {
-		if d.transfer.keep(); d.transfer.isRefused() {
-			return 0, errShed
-		}
 		d.respondWith(&d.selected)
 	}
 	return d.wire.Write(p)

@@ -119,6 +119,29 @@ func (r *request) expectDownload() {
 	}
 }
 
+// refuseAtOnce sends a download's refusal without waiting for its reads of the enclosures, which can take many seconds to end.
+// The download must then pass its error through finish, and may not use the request before that if it has been refused.
+func (r *request) refuseAtOnce() (finish func(error) error) {
+	if r.transfer.interrupt == nil {
+		return func(err error) error { return err }
+	}
+	wasSent := make(chan bool, 1)
+	stop := context.AfterFunc(r.ctx, func() {
+		isRefused := r.transfer.isRefused()
+		if isRefused {
+			r.fail(r.refusal())
+			r.control.Flush() // If that fails, the client has gone.
+		}
+		wasSent <- isRefused
+	})
+	return func(err error) error {
+		if !stop() && <-wasSent {
+			return nil
+		}
+		return err
+	}
+}
+
 // endTransfer returns the error with which the request must fail, given that of its operation.
 func (r *request) endTransfer(err error) error {
 	if r.transfer.isBegun {
@@ -128,6 +151,11 @@ func (r *request) endTransfer(err error) error {
 	if err == nil || !r.transfer.isRefused() {
 		return err
 	}
+	return r.refusal()
+}
+
+// refusal also sets the headers that go with it.
+func (r *request) refusal() error {
 	if r.transfer.refusal == errShedByRedirection {
 		r.set(regionHeader, r.region)
 	}
