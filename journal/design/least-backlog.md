@@ -32,7 +32,7 @@ The links allow 8.7 s for a save and 6.6 for a restore, and 10.8 and 8.1 with th
 | The least delay times calls; one block in flight while late | 13.6, 13.7 | 8.6, 8.8 | 18.3, 15.1 | 11.8, 15.8 |
 | Blocks that come out of order form a stream; mounts with 96 MiB | 11.8 | 8.7 | 14.6 | 16.1 |
 | A window for reads, and the delay squared | 12.8 | 8.5 | 15.6 | 10.5 |
-FINAL_MOUNT
+| All of this entry, with the same day's other work | **12.1** | **8.7** | **15.1** | **10.3** |
 
 **Reads must wait in the mount.** Without the window each slow front-end was given 13 s of work in the first moment. It served those reads side by side, and answered none for 8 s.
 The mounts withdrew 339, which used up their ration, and the quick links then stood idle. With it, 84 were withdrawn. The window starts at 12, and widens only while answers take under 250 ms more than the quickest ever did.
@@ -76,3 +76,9 @@ So the cure is fewer calls for a path. A slow link of the client's own was not t
 ## On 128 machines
 
 With this, and the same day's changes to the walk and to stripes, 192 mounts stalled for 13.2 s twice, where the limit was 8.4 to 8.8. Before, they took 54 s. Their samples' p99 in a save was still 3.5 s, against 0.28 over NFS.
+It was 0.7 to 0.8 s in restores, and the typical sample took 0.2 s. So I guess that the first seconds are to blame, in which each client copies 2.1 GB into fresh memory on four cores.
+A file whose writes are answered late now keeps only eight unsent blocks. **That has not been measured on machines.**
+
+## A bug on the way
+
+While the blocks of a COMMIT were retired, a flush lost its hurry, and the blocks that followed waited for a timer of 500 ms. A test that stops that timer hung.

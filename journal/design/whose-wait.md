@@ -25,7 +25,10 @@ It then sheds only if busy fellows are quicker, and leaves out the waits for its
 A link that slows late in a checkpoint, when the others have finished, is missed until the peak has faded. A front-end that has only ever had slow clients still sheds them.
 
 With two front-ends stopped for 60 ms in each 100, and no limits on links, 4 GiB took 6.2 s to save and 3.6 to restore. With none stopped they took 6.5 and 3.6. The four cores were the limit, so the others took up the time.
-CPU_BASE
+The earlier build was not timed so.
+
+On 128 machines, 731 connections were then shed in two rounds, by 42 front-ends, and hosts were rested 106 times.
+In the rig, nine times the clients gave a stall of 12.6 s, and equal ones 11.5. Four front-ends took 20.2 s, and 14.0 when four more were started 2 s into the save.
 
 ## A connection that is shed
 
@@ -56,4 +59,35 @@ With one client host, or behind a proxy, it then shed nothing for 16 s. Shorter 
 An answer that comes later meets a client that is blocked in sending, and may be lost to the reset. To read the rest of the body first would cost a slow link as much as to store it.
 So a checkpoint of a few parts for each rank, all sent at once, still waits for a slow front-end without `--shed-forcibly`: 67 s in this rig, against 11.7 with equal links.
 
-REAL_CLIENTS
+## With real clients
+
+**boto3 1.43,** with its retries off, made 48 downloads of 8 MiB at once, on connections that were dealt out in turn. One of six links had 3 MB/s, and the others 12. Every byte was right, and no call failed.
+
+| Seconds until | Half had ended | 90% | The last |
+|---|---|---|---|
+| No download is shed | 8.5 | 32.1 | 38.8 |
+| Eight are redirected, once their reads have ended | 8.4 | 22.2 | 30.9 |
+| **...at once** | 9.4 | 11.4 | 24.7 |
+
+Whoever stays, or comes back, probably waits behind the reads of those who have left, since nothing takes those off the link. The benchmark's restore over S3, with `--shed-forcibly`, still took 38 s with two slow links, against 39.
+Its save took 18.0 s.
+
+**Linux 6.1** wrote 10 MiB through each of 16 floating addresses, on four front-ends with links of 6 MB/s, and read them back through other addresses. One emulated machine had all the mounts, and was itself near its limit.
+
+    test/shaped/linux.py --enclosures 8 --frontends 4 --drive-size 1GiB --floating 4 --frontend-link 6 --slow-frontends 1 --slow-frontend-link 1.5 SHOAL
+
+| | The last file ended after, s | The longest wait of a small call | Every byte right |
+|---|---|---|---|
+| Equal links | 21.3 | 7.5 | Yes |
+| One at a quarter, which alone would need 37 s for its four files | 21.3, 25.7 | 12.5, 18.3 | Yes; the first run's verdict was lost |
+| ...with the build before, which moves nothing | The run had not ended after 200 s. I did not find out why | | |
+| One frozen after 3 s | 30.1 | 13.9 | Yes |
+
+So a frozen front-end added 9 s here, where the aim is 3. It took a quarter of the links with it, and its clients sent all their open calls again. Small calls wait behind their own mount's writes in every row.
+
+## Uploads that wait for longer than their clients
+
+Parts already end in turn, and not all together: on machines the typical one took 5.3 s, and the slowest 1% took 10. But one that waits at the gate can send nothing, and the benchmark sends it again after 10 s. The SDKs wait for 30 to 60.
+
+I had the gate read 2 MiB of each part that had waited for 4 s: [the patch](whose-wait-brief-runs.patch). In a model no part was then left unread for 10 s. On real sockets, a checkpoint of 18 to 20 s sent 51 requests again, against 63, and 3% of its bytes both times.
+Probably most of a part fits into the sockets' buffers, after which its client cannot see that it is being read. It was taken out.
