@@ -87,7 +87,7 @@ So a frozen front-end added 9 s here, where the aim is 3. It took a quarter of t
 
 ## Uploads that wait for longer than their clients
 
-Parts already end in turn, and not all together: on machines the typical one took 5.3 s, and the slowest 1% took 10. But one that waits at the gate can send nothing, and the benchmark sends it again after 10 s. The SDKs wait for 30 to 60.
+Parts already end in turn, and not all together: on machines the typical one took 5.3 s, and the slowest 1% took 10. But one that waits at the gate can send nothing, and the benchmark sends it again after 10 s. boto3 waits for 60.
 
 I had the gate read 2 MiB of each part that had waited for 4 s: [the patch](whose-wait-brief-runs.patch). In a model no part was then left unread for 10 s. On real sockets, a checkpoint of 18 to 20 s sent 51 requests again, against 63, and 3% of its bytes both times.
 Probably most of a part fits into the sockets' buffers, after which its client cannot see that it is being read. It was taken out.
