@@ -246,7 +246,7 @@ func (m *machine) replay(c call, past []exchange) stepID {
 		rotten     uint8
 	}
 	var key any = p
-	comparesReads := p.within("condemn") || p.within("confirmUnwritten") || p.within("askTheRest") || p.within("awaitMaker")
+	comparesReads := p.within("condemn") || p.within("confirmUnwritten") || p.within("askTheRest")
 	if s := &p.at; !s.returned && !comparesReads && !slices.ContainsFunc(s.orders, func(o orderID) bool { return m.order(o).Patches != nil }) {
 		c.hint, c.hintConfig = 0, 0
 		k := memory{c, p.stack, [maxMembers]orderID{}, p.bid, min(p.edits, 2), p.nonce(), s.chart, s.hint, s.hintConfig, s.rotten}

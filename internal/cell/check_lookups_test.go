@@ -27,7 +27,7 @@ var lookupScenarios = []string{
 var largeLookupScenarios = []string{
 	"quiet:00,u:*:0:4",
 	"quiet:0,u:L,L:0:4",
-	"quiet:u,u,02::0:3",
+	"quiet:u,u,0::0:3",
 	"shared:u,t,10::0:4",
 	"quiet:u,01,20::1:4",
 	"quiet:00,u:*,*:0:4",

@@ -42,8 +42,6 @@ const (
 	// rivals cannot keep each other from finishing, however slow the drives are.
 	reservationGrace  = 5 * time.Millisecond
 	maxGraceDoublings = 9
-	// gracePoll is how often a long grace is checked on. A crowd's grace can be seconds.
-	gracePoll = 200 * time.Millisecond
 	// largestStep bounds the leap of a counter, of which receipts hold only 32 bits.
 	largestStep = 1 << 24
 )
@@ -130,9 +128,7 @@ func (s *Store) reserveEmpty(g group, replicas []replica) error {
 			}
 		}
 		grace := reservationGrace << (takeovers - 1)
-		if err := s.awaitMaker(g, replicas, grace+time.Duration(s.session.Random()%uint64(grace))); err != nil {
-			return err
-		}
+		time.Sleep(grace + time.Duration(s.session.Random()%uint64(grace)))
 	}
 	if err := s.reserve(g, replicas, s.newReservation(g, counter, takeovers), replica.lacksVersion); err != nil {
 		return err
@@ -142,22 +138,6 @@ func (s *Store) reserveEmpty(g group, replicas []replica) error {
 	for _, drive := range zeroed {
 		s.session.ReportRot(g.m, drive)
 	}
-	return nil
-}
-
-// awaitMaker gives the maker of a reservation some time. It returns errRaced soon after that has been built on, or taken over.
-func (s *Store) awaitMaker(g group, replicas []replica, grace time.Duration) error {
-	member := slices.IndexFunc(replicas, replica.reserved)
-	for ; grace > gracePoll; grace -= gracePoll {
-		time.Sleep(gracePoll)
-		ops := []cluster.Op{g.swap(member, &replicas[member].stored, nil, nil)}
-		if s.session.Do(g.m, ops); ops[0].Err == fabric.ErrMismatch {
-			return errRaced
-		} else if ops[0].Err != nil {
-			return ops[0].Err
-		}
-	}
-	time.Sleep(grace)
 	return nil
 }
 

@@ -35,8 +35,6 @@ const (
 	// long as it has spent so far, which suits any network and any load.
 	eagerTries = 1
 	maxBackoff = 50 * time.Millisecond
-	// Among a crowd that is a lottery, in which some lose for long. So a round that has waited for starvedAfter draws ever more often.
-	starvedAfter = time.Second
 )
 
 // maxSwapping bounds the cells that a session updates at once. Beyond what
@@ -59,8 +57,7 @@ func (s *Store) serveUpdates(t *turn[Edit]) (*Page, error) {
 	}
 	var rival *image
 	current := false // base was the cell's value after the last request came
-	lost, began := 0, time.Now()
-	for {
+	for lost, began := 0, time.Now(); ; {
 		if t.gather() {
 			current = false
 		}
@@ -73,9 +70,6 @@ func (s *Store) serveUpdates(t *turn[Edit]) (*Page, error) {
 		}
 		if base == nil || base.config != g.Config {
 			if base, err = s.read(g, agreed, rival); errors.Is(err, errRaced) {
-				if lost > eagerTries {
-					s.backOff(time.Since(began))
-				}
 				continue
 			} else if err != nil {
 				return nil, err
@@ -117,21 +111,12 @@ func (s *Store) serveUpdates(t *turn[Edit]) (*Page, error) {
 		s.noteQueue(a)
 		contended.End()
 		contended = delay.Page.Begin(len(t.requests))
-		current = true
-		lost++
-		if lost > eagerTries {
-			s.backOff(time.Since(began))
+		if current, lost = true, lost+1; lost > eagerTries {
+			limit := min(maxBackoff, time.Since(began)+1)
+			time.Sleep(time.Duration(s.session.Random() % uint64(limit)))
 			base = nil
 		}
 	}
-}
-
-func (s *Store) backOff(waited time.Duration) {
-	limit := min(maxBackoff, waited)
-	if hunger := waited.Seconds() / starvedAfter.Seconds(); hunger > 1 {
-		limit = time.Duration(float64(limit) / (hunger * hunger))
-	}
-	time.Sleep(time.Duration(s.session.Random() % uint64(limit+1)))
 }
 
 // swap replaces base by next, and learns whether it did. With errRaced it may

@@ -78,7 +78,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [lookups](lookups.md) | How an inode vouches for its name, and crowds on one inode |
 | [wide-directories](wide-directories.md) | Leaves that are there before the crowd comes |
 | [one-copy-lookups](one-copy-lookups.md) | What a lookup needs to read one copy safely, why it must still hear from three enclosures, and what it gains |
-| [hot-pages](hot-pages.md) | Why one page that 80 front-ends write cannot keep half its rate, and what bounds the longest write |
+| [hot-pages](hot-pages.md) | Why one page that 80 front-ends write keeps only a third of its rate. Measured, not mended |
 | [nursery](nursery.md) | A small PUT in one round trip: why the prototype was unsafe, and the rules that mend it. Modelled, not built |
 | [work-list](work-list.md) | Upkeep that follows change, and does not wait for the sweep |
 | [jobs](jobs.md) | Work on a whole tree, which all front-ends share |

@@ -2,10 +2,11 @@ package crowd
 
 // These tests have one client for each front-end write its own 4 KiB of one small file. See journal/design/hot-pages.md.
 //
-//	SHOAL_TESTS=full go test ./test/crowd -v -run AHotFile -cycle -frontends 160 -enclosures 8
+//	SHOAL_TESTS=full go test ./test/crowd -v -run AHotFile -cycle -frontends 160 -enclosures 4 -restarts 3 -span 1s
 
 import (
 	"context"
+	"flag"
 	"slices"
 	"sync"
 	"testing"
@@ -17,8 +18,10 @@ import (
 	"shoal/test/stack"
 )
 
-// writeHotFile spreads the clients over so many front-ends until ctx ends. It returns their rate, and the longest write.
-func (c crowd) writeHotFile(ctx context.Context, file fs.Ino, through int) (rate float64, longest time.Duration) {
+var restarts = flag.Int("restarts", 8, "how many enclosures restart beside a hot file, one after each -span")
+
+// writeHotFile spreads the clients over so many front-ends until ctx ends. It logs what that cost.
+func (c crowd) writeHotFile(ctx context.Context, file fs.Ino, through int) {
 	var mu sync.Mutex
 	var times []time.Duration
 	var clients errgroup.Group
@@ -38,18 +41,20 @@ func (c crowd) writeHotFile(ctx context.Context, file fs.Ino, through int) (rate
 	c.Must(clients.Wait())
 	slices.Sort(times)
 	spent, n := c.counters().since(before), len(times)
-	rate, longest = float64(n)/time.Since(start).Seconds(), times[n-1]
+	rate, longest := float64(n)/time.Since(start).Seconds(), times[n-1]
 	c.Logf("through %d front-ends: %.0f writes a second, median %v, longest %v; for each %.2f swaps, %.2f completions, %.2f reissues, %s",
 		through, rate, times[n/2].Round(time.Millisecond), longest.Round(time.Millisecond), spent["shoal_cell_swaps_total"]/float64(n),
 		spent["shoal_cell_completions_total"]/float64(n), spent["shoal_cell_reissues_total"]/float64(n), spent.per(n))
-	return rate, longest
 }
 
 func runWithAHotFile(t *testing.T, test func(crowd, fs.Ino)) {
 	if !*runCycle {
 		t.Skip("needs -cycle")
 	}
-	runExactly(t, func(w *stack.World) {
+	// Each session holds segments open. With less room, the search for more is all that would be measured.
+	o := options(t)
+	o.DriveSize, o.BufferSize = 64<<30, 8<<30
+	runExactlyOn(t, o, 2*time.Second, func(w *stack.World) {
 		c := gather(w)
 		file, err := c.client(0).create(fs.Root, "hot", fs.Regular)
 		c.Must(err)
@@ -73,18 +78,17 @@ func TestAHotFile(t *testing.T) {
 
 func TestAHotFileWhileEnclosuresRestartInTurn(t *testing.T) {
 	runWithAHotFile(t, func(c crowd, file fs.Ino) {
-		c.startUpkeep()
 		ctx, stop := context.WithCancel(c.Context())
 		go func() {
 			defer stop()
-			for _, e := range c.Enclosures()[:min(8, enclosures())] {
-				time.Sleep(2 * time.Second)
+			for _, e := range c.Enclosures()[:min(*restarts, enclosures())] {
+				time.Sleep(*span)
 				e.Kill()
 				time.Sleep(1500 * time.Millisecond)
 				e.Restart()
+				c.Logf("an enclosure has restarted, in epoch %d", c.all[0].Session.Map().Epoch)
 			}
 		}()
-		_, longest := c.writeHotFile(ctx, file, len(c.all))
-		c.holdTo("the longest write", longest, 5*time.Second)
+		c.writeHotFile(ctx, file, len(c.all))
 	})
 }
