@@ -341,6 +341,19 @@ func (t *Tree) findHinted(key []byte, level int) place {
 	return p
 }
 
+// HintedNext guesses where the leaf after that of key begins. It sends nothing, and returns nothing if hints do not tell.
+func (t *Tree) HintedNext(key []byte) []byte {
+	at := target{key: key}
+	parent := t.findHinted(key, 1)
+	if !parent.holds(at, 1) {
+		return nil
+	}
+	if i := parent.route(at) + 1; i < parent.count() {
+		return parent.key(i)
+	}
+	return parent.high()
+}
+
 // Runs divides keys into runs [from, to) that probably share a leaf. It judges by hints of the leaves' parents,
 // and sends nothing. A key for which it has none is a run by itself.
 func (t *Tree) Runs(keys [][]byte) iter.Seq2[int, int] {
@@ -395,7 +408,21 @@ func (t *Tree) Reread(ctx context.Context, keys [][]byte, past []Leaf) ([]Leaf, 
 
 // readAt reads the leaves for keys, which are probably where pointers say.
 func (t *Tree) readAt(ctx context.Context, keys [][]byte, pointers []pointer) ([]Leaf, error) {
-	if len(keys) == 0 {
+	places, err := t.fetchAll(ctx, pointers)
+	leaves := make([]Leaf, len(keys))
+	for i := 0; i < len(keys) && err == nil; i++ {
+		if p := places[i]; p.holds(target{key: keys[i]}, 0) {
+			leaves[i] = p.leaf()
+		} else {
+			leaves[i], err = t.Read(ctx, keys[i])
+		}
+	}
+	return leaves, err
+}
+
+// fetchAll reads what pointers lead to now, in one round trip. That may be no node.
+func (t *Tree) fetchAll(ctx context.Context, pointers []pointer) ([]place, error) {
+	if len(pointers) == 0 {
 		return nil, nil
 	}
 	addrs := make([]cell.Addr, len(pointers))
@@ -403,15 +430,14 @@ func (t *Tree) readAt(ctx context.Context, keys [][]byte, pointers []pointer) ([
 		addrs[i] = p.addr
 	}
 	pages, err := t.cells.ReadAll(ctx, addrs)
-	leaves := make([]Leaf, len(keys))
-	for i := 0; i < len(keys) && err == nil; i++ {
-		if p := (place{pointer: pointers[i], node: pages[i].Body()}); p.holds(target{key: keys[i]}, 0) {
-			leaves[i] = p.leaf()
-		} else {
-			leaves[i], err = t.Read(ctx, keys[i])
-		}
+	if err != nil {
+		return nil, err
 	}
-	return leaves, err
+	places := make([]place, len(pointers))
+	for i, p := range pointers {
+		places[i] = place{pointer: p, node: pages[i].Body()}
+	}
+	return places, nil
 }
 
 // Settle is Read, but first completes any change to the leaf that has begun.
