@@ -9,24 +9,30 @@ package cluster
 // The earlier maps are then fenced. An enclosure is closed to them once each of its drives has been raised, has
 // restarted, or is lost or removed. One with a silent drive stays open, until the map records that the last epoch in which
 // that drive was Up has been fenced. So enclosures may fail one after another for ever. But if three fall silent
-// at once, the groups that they were in wait until one is back, or has been declared lost.
+// at once, the groups that they were in wait until all but two are back, or have been declared lost.
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
 	"shoal/internal/delay"
 	"shoal/internal/fabric"
+	"shoal/internal/pace"
 )
 
 // rollCallSize is how many enclosures a lookup hears from: one more than may be away.
 const rollCallSize = Copies
 
-var errUnfenced = fmt.Errorf("%d enclosures have fallen silent together; bring one back, or else give it up with shoal declare-lost", rollCallSize)
+// fenceInterval is how often the first session looks for a silent drive whose maps are not yet recorded as fenced.
+const fenceInterval = 5 * time.Second
+
+var errUnfenced = fmt.Errorf("%d enclosures or more have fallen silent together; bring all but two back, or else give them up with shoal declare-lost", rollCallSize)
 
 type fence struct {
 	// passed is the latest map whose predecessors the session knows to be fenced, or nil.
@@ -41,6 +47,11 @@ func (s *Session) Fence(m *Map, id GroupID) error {
 	if passed != nil && int(id) < len(passed.Groups) && passed.Groups[id].Config >= m.Groups[id].Config {
 		return nil
 	}
+	return s.fenceBefore(m)
+}
+
+// fenceBefore returns nil once the maps before m are fenced.
+func (s *Session) fenceBefore(m *Map) error {
 	// An observer answers no client, and must be able to look at a cluster that has lost much.
 	if m.Has(OneCopy) && m.Fenced < m.Epoch && !s.observer() {
 		defer delay.Drives.Begin(1).End()
@@ -49,7 +60,7 @@ func (s *Session) Fence(m *Map, id GroupID) error {
 			return err
 		}
 	}
-	for passed = s.fence.passed.Load(); passed == nil || passed.Epoch < m.Epoch; passed = s.fence.passed.Load() {
+	for passed := s.fence.passed.Load(); passed == nil || passed.Epoch < m.Epoch; passed = s.fence.passed.Load() {
 		s.fence.passed.CompareAndSwap(passed, m)
 	}
 	return nil
@@ -101,7 +112,7 @@ func (s *Session) closeEnclosures(m *Map) error {
 	return nil
 }
 
-// recordFence has a proposal say what the session has fenced. That takes no epoch of its own:
+// recordFence has a proposal say what the session has fenced. That seldom takes an epoch of its own:
 // whoever has rebuilt a group has fenced its configuration, and proposes a map to say that it is whole.
 func (s *Session) recordFence(base, next *Map) {
 	if base.Has(OneCopy) {
@@ -115,4 +126,17 @@ func (s *Session) fencedEpoch() uint64 {
 		return passed.Epoch
 	}
 	return 0
+}
+
+// keepFencing is for an enclosure that held no member when it fell silent, as one that was avoided or drained. No group
+// has changed, so nobody else would fence the maps that had it, and it would count against two failures of any later day.
+func (s *Session) keepFencing() {
+	for pace.Sleep(s.life, fenceInterval) == nil {
+		m := s.Map()
+		isDue := m.Has(OneCopy) && len(m.silentSince(m.Fenced)) > 0
+		if !isDue || s.rank() > 0 || s.isolated() != nil || s.fenceBefore(m) != nil {
+			continue
+		}
+		_ = s.changeLimit.TryWithin(s.life, func(ctx context.Context) error { return s.passEpoch(ctx, m) }) // the next turn tries again
+	}
 }
