@@ -29,9 +29,14 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [a-still-map](a-still-map.md) | Why uneven load changed the map, and a judge that waits for 8 s |
 | [slow-enclosures](slow-enclosures.md) | Telling a slow enclosure from a busy one, and going round it at no cost in redundancy; starved front-ends |
 | [shedding](shedding.md) | Moving clients off a front-end that is far behind, by loads in the heartbeats |
+| [whose-wait](whose-wait.md) | Telling a slow front-end from slow clients, and the ways of shedding that are safe by default |
+| [least-backlog](least-backlog.md) | How a mount chooses the front-end of each transfer, and withdraws those that are stuck |
 | [shedding-on-trial](shedding-on-trial.md) | Which real clients shedding broke, and which it did not |
 | [spare-width](spare-width.md) | Space against the bytes that are rewritten when one of few enclosures is lost |
 | [columns](columns.md) | Each stripe skips the enclosures that have a backlog; its rules of safety; stand-ins, which lost |
+| [restores](restores.md) | Flat stripes, whose readers take the quickest strips; the roofline of a restore |
+| [queues-of-a-crowd](queues-of-a-crowd.md) | A gate that many front-ends share, a window for long reads, and why reads do not rest |
+| [rebuilding-at-size](rebuilding-at-size.md) | Keeping strips in different enclosures, resting by the clients' waiting, and waiting out a reboot |
 | [placement-by-load](placement-by-load.md) | Resting an enclosure that cannot keep up, so that it does not set the pace of all |
 | [overload](overload.md) | Writes that queue for longer than their clients wait |
 | [stragglers](stragglers.md) | Pacing writes by the quickest links, against a deeper pipeline and narrower stripes |
@@ -115,6 +120,9 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [mount-transfers](mount-transfers.md) | How near a mount comes to the limit of FUSE, and how it leaves a slow front-end |
 | [directory-leases](directory-leases.md) | How a mount walks a path with no request, and is still never out of date |
 | [walking-without-leases](walking-without-leases.md) | What a path must cost a mount that cannot trust its clock, and a cheaper lookup before a create |
+| [one-question-for-a-path](one-question-for-a-path.md) | How a mount asks once for a whole path, with no clock and no old answer |
+| [creates-outside-the-lock](creates-outside-the-lock.md) | How a mount's threads change one directory side by side |
+| [cliffs-of-the-mount](cliffs-of-the-mount.md) | Work whose cost on a mount grew with something that should not matter |
 | [small-files-on-the-mount](small-files-on-the-mount.md) | The fewest calls that keep a mount current, and choosing a front-end by lane |
 | [mount](mount.md) | A native client: what it keeps, and when a change may go to another front-end |
 | [csi](csi.md) | Volumes for Kubernetes: controllers with no lock, and mounts that outlive their driver |
