@@ -41,3 +41,4 @@ Measurements and audits, each of the build that it names. [Performance](../../do
 | [columns-at-the-whole-size](columns-at-the-whole-size.md) | The stall falls from over 5 times the limit to about 2. The tail is a slow front-end, and with shedding a slow client |
 | [reads-and-mounts-at-the-whole-size](reads-and-mounts-at-the-whole-size.md) | Saves take 1.2 to 1.6 times the limit through every interface, unless a client machine is slow |
 | [audit-of-columns](audit-of-columns.md) | 205 promises checked under faults, with masked stripes, on ec8ec184 and e52bb400 |
+| [one-copy-under-faults](one-copy-under-faults.md) | No old answer under splits and pauses. Three enclosures that die at once now stop all requests |
