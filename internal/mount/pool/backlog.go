@@ -224,7 +224,7 @@ func (l *Link) WritePace() Pace {
 	delay, _ := l.backlogs[writing].delay(now)
 	isOther := func(other *Link) bool { return other != l && other.isWanted() }
 	switch {
-	case delay <= lateAfter:
+	case delay <= lateAfter || p.options.IgnoresSilence:
 		return Prompt
 	case float64(delay) > behindBy*float64(p.usualDelay(writing, now, l)) && slices.ContainsFunc(p.links, isOther):
 		return Behind

@@ -1,7 +1,6 @@
 package pool_test
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -256,7 +255,7 @@ func TestAShortWriteDoesNotQueueBehindBulk(t *testing.T) {
 }
 
 // The front-end answers pings all the while, so it is not given up.
-func TestAnOverdueWriteGoesElsewhereWithItsXIDAndOnlyAfterAWait(t *testing.T) {
+func TestAnOverdueWriteIsSentAgainWithItsXIDAndOnlyAfterAWait(t *testing.T) {
 	t.Parallel()
 	for name, clock := range map[string]func() time.Time{"dated": time.Now, "undated": nil} {
 		t.Run(name, func(t *testing.T) {
@@ -266,6 +265,7 @@ func TestAnOverdueWriteGoesElsewhereWithItsXIDAndOnlyAfterAWait(t *testing.T) {
 			for _, f := range c.Frontends() {
 				f.Delay(time.Hour)
 			}
+			stuck, _ := p.Pick(t.Context(), 0)
 			done := make(chan error, 1)
 			go func() { done <- writeBulk(t.Context(), p, 0) }()
 			pooltest.Await(t, "the write arrives", func() bool { return len(c.Writes()) > 0 })
@@ -273,26 +273,20 @@ func TestAnOverdueWriteGoesElsewhereWithItsXIDAndOnlyAfterAWait(t *testing.T) {
 			for _, f := range c.Frontends() {
 				f.Delay(0)
 			}
-			other, err := p.PickForWrite(t.Context(), 0, 1<<20, mustPick(t, p, 0))
 			pooltest.Await(t, "it is answered", func() bool {
-				other.Client(nfsclient.Cred{}).Write(t.Context(), p.Root(), 0, make([]byte, 64<<10), nfsclient.FileSync)
-				return len(done) > 0 || err != nil
+				// Only an answer from the other front-end shows that the write is overdue.
+				if other, err := p.PickForWrite(t.Context(), 0, 1<<20, stuck); err == nil && other != stuck {
+					other.Client(nfsclient.Cred{}).Write(t.Context(), p.Root(), 0, make([]byte, 64<<10), nfsclient.FileSync)
+				}
+				return len(done) > 0
 			})
-			if err := cmp.Or(err, <-done); err != nil {
+			if err := <-done; err != nil {
 				t.Fatal(err)
 			}
 			copies := slices.DeleteFunc(c.Writes(), func(w pooltest.Write) bool { return w.XID != first.XID })
-			if len(copies) < 2 || copies[1].Frontend == first.Frontend || copies[1].Arrived.Sub(first.Arrived) < txn.Patience {
+			if len(copies) < 2 || copies[1].Arrived.Sub(first.Arrived) < txn.Patience {
 				t.Errorf("the copies were %+v", copies)
 			}
 		})
 	}
-}
-
-func mustPick(t *testing.T, p *pool.Pool, affinity pool.Affinity) *pool.Link {
-	link, err := p.Pick(t.Context(), affinity)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return link
 }

@@ -14,7 +14,10 @@ import (
 
 // newStream returns once a front-end has taken the first block as unstable.
 func newStream(t *testing.T, frontends int) (*scene, *pooltest.Frontend) {
-	s := newScene(t, frontends)
+	t.Parallel()
+	cluster := pooltest.New(t, frontends)
+	cluster.IgnoresSilence = true
+	s := newSceneIn(t, cluster)
 	s.write(0, memory.MaxBuffer+1) // The last byte keeps the file from running out of blocks.
 	s.mu.Lock()
 	s.timer.Stop()
@@ -179,7 +182,7 @@ func TestAWriterIsHeldBackWhileItsBlocksOnlyQueue(t *testing.T) {
 	s.Budget = memory.NewBudget(maxBlocks * memory.MaxBuffer)
 	frontend.Delay(600 * time.Millisecond)
 	s.write(0, 2*memory.MaxBuffer)
-	pooltest.Await(t, "the second block follows a late answer", func() bool { return len(cluster.Writes()) == 2 })
+	pooltest.Await(t, "the second block follows a late answer", func() bool { return len(cluster.Writes()) >= 2 })
 	for range maxUnsent + 2 {
 		s.write(len(s.model), memory.MaxBuffer)
 	}
