@@ -68,6 +68,9 @@ Somebody who had not written it found these. Each is fixed, and has a test in `t
 | With `O_RDWR` the kernel kept the provisional inode number and size | A notice made it ignore the GETATTR |
 | `./name` was taken for free on a read-only bind mount; a staged tree showed old children under its new name | The dot's check passed for the create's; a view was older than the move |
 
+One cost remains. A create that finds its name taken may spend the kernel's one retry. While ten programs on two mounts created, linked, renamed and unlinked four names,
+17 of 6,900 opens with `O_CREAT` got ESTALE, against 2 of 2,700 on 25d8cf4e.
+
 These showed nothing wrong:
 
 - Random calls by three users on four mounts, against a local directory: 4,800 in turn, and more on Linux 6.1 and with front-ends of 25d8cf4e. Also fsx, git, tar, make, SQLite, and the 922 checks of pjdfstest for `open`, `unlink` and `rmdir`.
