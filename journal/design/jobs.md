@@ -60,7 +60,32 @@ Where the work is only waiting, eight sessions are over five times as fast as on
 | A minute later, while its files are reaped | 1.01 (0.77 to 1.17) | 0.47 |
 | Two minutes later, beside [the work list](work-list.md) | 0.86 (0.78 to 0.99) | 0.42 |
 
-The job costs 3%, which is within the noise. The reapers cost 14%. They have never yielded to clients, and a shared removal now feeds all of them at once.
+In that run the job costs 3%, which is within the noise, and the minute after it 14%. **With 200 writers both cost a fifth or more, so the aim of 10% is missed.**
+The reapers have never yielded to clients, and were blamed. But two ways to pace them gained nothing, and neither was kept. The cause is not known. Each row is one run, and each figure the mean of eight checkpoints.
+
+| Saving, s | Alone | Beside the removal | A minute later |
+|---|---|---|---|
+| The reapers as they are | 0.51 | 0.69 | 0.62 |
+| While clients wait, each batch rests three times as long as it took | 0.53 | 0.63 | 0.63 |
+| Each file rests 15 times as long ([the patch](jobs-paced-reapers.patch)) | 0.52 | 0.66 | 0.66 |
+
+## An attempt to break it
+
+Reading found three bugs. Each is fixed, with a test in `internal/job/stop_test.go` that failed.
+
+- A session read the header, the job was stopped, and another cleared a range's forks away. The first then claimed the range, and left its directory.
+  So a cancelled or failed `project add` could leave files outside the project for good. The header is now read after each claim.
+- While metadata was full no slice ended, so a cancelled removal went on deleting. A long slice now looks at the header every 2 s.
+- A referred range waited for ever if nobody called again, as after a tree had been put back. Front-ends now try those too, unless they have just failed.
+
+The tests of `internal/fs` had once taken 23 GB. That was not the jobs: a `sync.Pool` in each front-end kept its whole simulated cluster alive for two more collections, and the heap doubled with each. They now take 2 GB.
+
+Nothing else was found, by these trials:
+
+- On real processes under load, with front-ends killed and frozen: `project add`, clones of 14,559 names with hard links, holes and extended attributes, and a cancelled removal that was then restored.
+- A clone whose command was interrupted, and one whose was killed. A restore that finished a removal while no front-end ran.
+- Clones beside a front-end of 25d8cf4e, and removals that it began and this build finished.
+- In virtual time: such clones under up to five kills each, lifecycle over keys of 1,020 bytes, and metadata that fills during a removal.
 
 ## Wrong guesses
 
