@@ -104,13 +104,13 @@ func (all *removals) isCrowded(thread uint32) bool {
 }
 
 // mayBeSent comes before step 2, and is false if that may not be taken.
-func (all *removals) mayBeSent(u *removal) bool {
+func (all *removals) mayBeSent(u *removal, dir *node, dirAttr nfsclient.Attr) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if all.isHeldLocked() {
+	if latest, _, _ := dir.latest(); all.isHeldLocked() || rightsOf(latest) != rightsOf(dirAttr) {
 		return false
 	}
-	u.ended = make(chan struct{})
+	u.ended, u.dirAttr = make(chan struct{}), dirAttr
 	return true
 }
 
@@ -214,17 +214,14 @@ func (r *request) continueRemoval(dirAttr nfsclient.Attr) error {
 	case u.step == lookedUp || u.step == lookedUpAgain:
 		u.step++
 		return nil
-	case u.step == refused && u.walkBegan.Equal(r.walk.Began) && r.isAtLastName(u.at.name) && all.mayBeSent(u):
+	case u.step == refused && r.isSecondWalkOf(u) && r.isAtLastName(u.at.name) && all.mayBeSent(u, r.node, dirAttr):
 		r.fs.trails.swapMayBeSecondTry(thread, false)
 		err := r.remove(u.at.name)
 		if err == nil {
-			u.step, u.dirAttr = removed, dirAttr
+			u.step = removed
 			return nil
 		}
 		all.replace(thread, nil)
-		if errors.Is(err, nfsclient.ErrStale) { // The directory has gone during this call, and the kernel will not try a third time.
-			return nfsclient.ErrNoEnt
-		}
 		return err
 	default:
 		all.replace(thread, nil)
@@ -233,6 +230,11 @@ func (r *request) continueRemoval(dirAttr nfsclient.Attr) error {
 		all.noteComer(thread)
 	}
 	return nil
+}
+
+// isSecondWalkOf is false too if that walk has another id for the directory, as after a move. Step 3 would not be recognised.
+func (r *request) isSecondWalkOf(u *removal) bool {
+	return u.walkBegan.Equal(r.walk.Began) && u.at.parent == r.nodeID
 }
 
 func (fs *fileSystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
@@ -272,6 +274,15 @@ func (r *request) remove(name string) error {
 		if _, absence := client.Lookup(r.ctx, r.node.handle, name); errors.Is(absence, nfsclient.ErrNoEnt) {
 			return absence
 		}
+	}
+	return r.absentIfStale(err)
+}
+
+// absentIfStale is for the cluster's answer about a name. The walk has found its directory in place, so that has gone
+// during this call. A crowded unlink has had its one ESTALE already, and the kernel would not try a third time.
+func (r *request) absentIfStale(err error) error {
+	if r.walk.Call.Purpose == walk.Unlink && errors.Is(err, nfsclient.ErrStale) {
+		return nfsclient.ErrNoEnt
 	}
 	return err
 }

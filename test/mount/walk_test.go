@@ -166,7 +166,7 @@ func TestACreateOfANameThatIsTakenOpensWhatHasIt(t *testing.T) {
 
 	here, there = take(file)
 	var cached unix.Statx_t
-	descriptor := must(unix.Open(here, unix.O_WRONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o644))
+	descriptor := must(unix.Open(here, unix.O_RDWR|unix.O_CREAT|unix.O_CLOEXEC, 0o644))
 	s.check(unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &cached))
 	s.check(unix.Close(descriptor))
 	if want := must(os.Stat(there)).Sys().(*syscall.Stat_t); cached.Ino != want.Ino || cached.Size != 3 {
@@ -184,7 +184,7 @@ func TestACreateOfANameThatIsTakenOpensWhatHasIt(t *testing.T) {
 	s.check(create(here, unix.O_TRUNC))
 	s.wantContent(there, nil)
 
-	here, there = take(file)
+	here, _ = take(file)
 	s.wantError(create(here, unix.O_EXCL|unix.O_TRUNC), unix.EEXIST)
 	s.wantContent(here, []byte("old"))
 
@@ -338,5 +338,41 @@ func TestNothingIsUnlinkedOrMadeThroughAReadOnlyBindMount(t *testing.T) {
 	s.check(s.open(bound+"/0", os.O_RDONLY|os.O_CREATE).Close())
 	if left := s.names(s.there + "/dir"); len(left) != files {
 		t.Errorf("the directory has %v", left)
+	}
+}
+
+// The directory is closed just after a REMOVE has been served, and another thread brings the kernel its new mode.
+func TestAnUnlinkThatIsRefusedHasRemovedNothing(t *testing.T) {
+	const script = `
+os.setuid(1234)
+refused = []
+def unlink(name):
+    try: os.unlink(f"{sys.argv[1]}/{name}")
+    except PermissionError: refused.append(name)
+threads = [threading.Thread(target=unlink, args=(name,)) for name in range(16)]
+for thread in threads: thread.start()
+for thread in threads: thread.join()
+step()
+for name in refused:
+    if not os.path.exists(f"{sys.argv[1]}/{name}"): sys.exit(f"{name} has gone, although its unlink was refused")
+`
+	s, network := newLoneDistantScene(t)
+	for round := range 10 {
+		dir := fmt.Sprint("/", round)
+		s.fill(s.there+dir, 16)
+		s.check(os.Chmod(s.there+dir, 0o777))
+		var removed atomic.Int32
+		network.afterEachRemove.Store(new(func() {
+			time.Sleep(20 * time.Millisecond)
+			if removed.Add(1) == 4 {
+				os.Chmod(s.there+dir, 0o700)
+				os.Stat(s.here + dir)
+			}
+		}))
+		job := s.startJob(script, s.here+dir)
+		job.awaitStep()
+		s.check(os.Chmod(s.there+dir, 0o777))
+		job.goOn()
+		s.check(job.Wait())
 	}
 }

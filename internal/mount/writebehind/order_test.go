@@ -14,7 +14,10 @@ import (
 
 // newStream returns once a front-end has taken the first block as unstable.
 func newStream(t *testing.T, frontends int) (*scene, *pooltest.Frontend) {
-	s := newScene(t, frontends)
+	t.Parallel()
+	cluster := pooltest.New(t, frontends)
+	cluster.IgnoresSilence = true
+	s := newSceneIn(t, cluster)
 	s.write(0, memory.MaxBuffer+1) // The last byte keeps the file from running out of blocks.
 	s.mu.Lock()
 	s.timer.Stop()
@@ -170,4 +173,22 @@ func TestBlocksThatWereLostWithTheirFrontendGoAgainAsAStream(t *testing.T) {
 	if again := s.cluster.Writes()[1]; again.XID != first.XID || again.IsStable {
 		t.Errorf("%+v was followed by %+v", first, again)
 	}
+}
+
+func TestAWriterIsHeldBackWhileItsBlocksOnlyQueue(t *testing.T) {
+	t.Parallel()
+	cluster := pooltest.New(t, 1)
+	s, frontend := newSceneIn(t, cluster), cluster.Frontends()[0]
+	s.Budget = memory.NewBudget(maxBlocks * memory.MaxBuffer)
+	frontend.Delay(600 * time.Millisecond)
+	s.write(0, 2*memory.MaxBuffer)
+	pooltest.Await(t, "the second block follows a late answer", func() bool { return len(cluster.Writes()) >= 2 })
+	for range maxUnsent + 2 {
+		s.write(len(s.model), memory.MaxBuffer)
+	}
+	if sent := len(cluster.Writes()); sent < 3 {
+		t.Errorf("the writer has got %d blocks ahead", maxUnsent+4-sent)
+	}
+	frontend.Delay(0)
+	s.flushAndFindNoHole()
 }
