@@ -24,7 +24,7 @@ That fix knew libnfs only by the name `libnfs`, which `nfs_set_auth` can change.
 | Look at the NULL call before MOUNT | Kept. Through a logging relay, libnfs 4.0.0 sent it with AUTH_SYS, and Linux 6.1 with AUTH_NONE |
 
 So a connection that began with a NULL call under AUTH_SYS gets a tag too, unless its stamp is Linux's or Shoal's. libnfs with the name `worker` then got a handle of 36 bytes, and Linux one of 28.
-No kernel before 5.1 was tried.
+No kernel before 5.1 was tried. Two mounts by busybox on Linux 6.1 got 28 bytes too, and shared their cache.
 
 **A wrong step.** The first version looked where calls get their tickets. It passed its test and did nothing for the real libnfs, whose NULL call is a stranger's, and gets none.
 

@@ -7,5 +7,6 @@
 **Fix.** A longer time would be another guess. The turn now lasts for as long as the project's limit is holding requests back on that front-end, and at most until the next part would be too old.
 
 **Price.** In such a project, a mount that dies between two parts holds up the file's appends for up to two minutes, in place of 2 s.
+In two runs under `--bandwidth 2MiB`, beside a busy writer, the next append after such a kill took 2 and 9 s, and succeeded.
 
 **Tests.** `TestAnAppendsTurnIsKeptWhileALimitMayHoldItsNextPart` in `internal/fs`. `TestALimitOfBandwidthTearsNoAppend` in `test/mount` takes 18 s, and needs `-low-limits`.

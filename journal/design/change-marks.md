@@ -73,3 +73,10 @@ They are in `test/projects`. The seeded one holds the diff against the full comp
 | An open mark covers its zone | `DiffsAgreeWithReadingEverything` |
 | A record of an unknown project is marked for all | the same |
 | An inode is marked whole as it leaves and enters a project | `ADiffHasWhatAFileWentThroughOutsideItsProject`. The seeded test had passed without the mark on entering, which the one on leaving makes up for |
+
+## On real processes
+
+A second reader held the command against `--full`, and against both trees as NFS reads them, with and without `--renames`. Four runs of about a minute gave 322 pairs of snapshots and 23,394 lines, all right.
+Each began on 25d8cf4e, with snapshots from before and during the front-ends' upgrade. Then front-ends were killed, and frozen for 3 or 9 s, and middle snapshots were deleted.
+Clients wrote, renamed and linked among three projects and a directory in none, beside `project add`, `rm -r`, `clone` and `trash restore`, some of which were killed.
+The trees were small, so a command may have done all of its own job. Lifecycle rules and wide directories were not tried. `DeletesAreMarkedWhileMetadataIsFull` comes from that reading.
