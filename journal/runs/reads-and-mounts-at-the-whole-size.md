@@ -57,3 +57,7 @@ In the NFS job, holes were 8.6% of the bytes written, and 59% of those bytes lay
 Listing those 95,757 names took 8.2 s over NFS, and 9.4 s over S3. Once they were deleted it still took 8.
 
 **The storm over S3 never ended.** The last DELETE of the directory looked through all its tombstones, to see whether the directory should go. That took longer than the client's 10 s, and each of six tries began again.
+
+## In turn with 25d8cf4e
+
+**The questions.** How much of that gain was the machines'? Does the storm over S3 end now? Does pacing a mount's writes free its samples? What limits lookups? And what do the two faults cost over NFS?
