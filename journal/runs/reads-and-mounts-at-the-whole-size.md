@@ -61,3 +61,45 @@ Listing those 95,757 names took 8.2 s over NFS, and 9.4 s over S3. Once they wer
 ## In turn with 25d8cf4e
 
 **The questions.** How much of that gain was the machines'? Does the storm over S3 end now? Does pacing a mount's writes free its samples? What limits lookups? And what do the two faults cost over NFS?
+
+**The answer.** The gain is smaller than the last entry's figures suggest. On the same machines, 25d8cf4e took 2.0 to 3.9 times the limit, and this build **1.5 to 2.2 times.**
+Over NFS without `--behind-balancer`, nobody can be shed, and one slow front-end made it **2.8 times.**
+
+These were 128 other machines, whose bare relay was quicker. The build was 7e678ae8. Each group of rows had a new cluster, and they ran in this order. That is two turns against one, and not three each.
+Every answer was right. The two sets of machines cost 315 core-hours.
+
+| Save | Stall, s | Limit | Of it | Writers: half, 90%, last | Why the last were last | Samples' p99, s | Restore, s; limit 5.8 to 6.5 |
+|---|---|---|---|---|---|---|---|
+| With `--behind-balancer`: NFS | 11.6 | 7.0 | 1.7 | 8.4, 8.9, 11.0 | Waiting for several enclosures | 0.30 | 13.1 |
+| | 10.3 | | 1.5 | 8.9, 9.3, 10.1 | The same | 0.23 | 16.6 |
+| ...S3 | 12.6 | 6.7 | 1.9 | 9.2, 9.9, 12.4 | The same: one host withheld 59% | 0.31 | 12.7 |
+| | 10.8 | | 1.6 | 8.4, 9.1, 10.7 | | 0.28 | 11.8 |
+| ...mounts | 13.1 | 7.0 | 1.9 | 9.2, 9.9, 12.3 | Waiting for several enclosures | 3.7 | 11.3 |
+| | 11.6 | | 1.7 | 9.5, 10.0, 11.1 | Slow front-ends | 2.1 | 12.2 |
+| 25d8cf4e: NFS | 28.2 | 7.2 | 3.9 | 20.4, 25.6, 27.7 | Waiting for several enclosures | 0.49 | 13.5 |
+| ...S3 | 14.0 | 7.1 | 2.0 | 9.8, 11.8, 13.6 | The same | 0.43 | 14.4 |
+| ...mounts | 21.0 | 6.9 | 3.1 | 14.8, 16.9, 19.4 | The same | 7.3 | 14.3 |
+| With no flag: NFS | **19.6** | 6.9 | 2.8 | 9.2, 9.7, 18.5 | One front-end, whose host withheld 62% | 0.29 | 15.4 |
+| ...S3 | 10.7 | 6.8 | 1.6 | 8.0, 8.8, 10.4 | Waiting for several enclosures | 0.29 | 14.7 |
+| ...mounts | **15.0** | 6.9 | 2.2 | 9.5, 10.1, 14.4 | The same | 3.2 | 13.0 |
+| ...NFS; a front-end frozen and an enclosure destroyed, after 4 s | 17.2 | 6.9 | 2.5 | 12.4, 13.0, 16.7 | Probably the clients' time-out of 10 s; the table blames a slow front-end | 0.52 | 16.4 |
+
+The machines' time was spent as above. **Whole restores were no quicker than 25d8cf4e's.** Nine readers in ten ended after 7.5 to 9.7 s, against 8.7 to 12.3. But the last over NFS were on client machines whose hosts withheld half of their time.
+In those two restores with shedding, most front-ends served somebody until the end, and the job sent 4,905 requests again. So a slow client's reads may still be shed from one front-end to the next.
+
+| Thousands a second, from 16,000 workers | This build | 25d8cf4e | This build, with 20 front-ends and 4,000 workers |
+|---|---|---|---|
+| Lookups | 680 | 410 | 212 |
+| ...with 5% of writes | 340 | 216 | 152 |
+
+At that rate, 1.5 million lookups would take about 180 front-ends, if the enclosures kept up. The mix grows only 2.2 times from 20 to 80.
+
+The storm over S3 now ends. It made 18,700 files a second, and deleted 8,600. Its 85,797 names were listed in 2.9 s over NFS, and once they had gone in 0.04 s.
+**Over S3, which listed first, they took 10.9 s,** which is no better. A checkpoint's delete took 4.8 s over NFS, 3.9 over S3, and 13.4 through mounts.
+
+## What stands in the way
+
+- **The body** ends at 1.2 to 1.5 times the limit. The relay sends no parity and makes no commit, and these stripes carry 9% of parity, or more with holes. Enclosures were idle for over two fifths of the time, but the tunnels do not show their limit as CPU.
+- **The tail** is 0.8 to 4.3 s with almost no throughput. It was not traced. Over NFS with no balancer it is a slow front-end: a hand-over of its floating address [is not safe by default](../design/whose-wait.md).
+- **The mounts' CPU.** One machine's eight mounts took 54 s of it for a round of about 2.2 GB each way and 2.5 GB of the corpus, three fifths of that in the kernel. 25d8cf4e's took 77 s.
+  So a slow client machine hurts them most, and their samples wait for seconds. Pacing the writes did not help. Nobody has profiled a mount on such a machine.
