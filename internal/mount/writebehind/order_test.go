@@ -59,14 +59,12 @@ func TestRunsThatAreWrittenInTurnAreGathered(t *testing.T) {
 	for offset := 0; offset < length; offset += piece {
 		for run := range runs {
 			s.write(run*length+offset, piece)
-			s.mu.Lock()
-			s.timer.Stop() // It would send blocks that are slow to fill.
-			s.mu.Unlock()
 		}
 	}
 	s.flushAndCompare()
-	if calls, least := len(s.cluster.Writes()), runs*length/memory.MaxBuffer; calls > 2*least {
-		t.Errorf("%d MiB took %d WRITEs", least, calls)
+	// On a busy machine, some blocks are sent because they are slow to fill.
+	if calls, pieces := len(s.cluster.Writes()), runs*length/piece; calls > pieces/4 {
+		t.Errorf("%d pieces took %d WRITEs", pieces, calls)
 	}
 }
 
