@@ -13,8 +13,8 @@ import (
 // A front-end that is slow hands over some of its addresses: see package shed. It first says in its record as a member
 // that it declines more, or its heir would even the shares at once. The others then leave it out of their spread.
 //
-// A move resets connections. Linux's NFS client sends its calls again, but an S3 client need not, and libnfs may hang. With no fault,
-// that must not happen to them. So neither a hand-over nor the evening of the shares afterwards moves an address that has one.
+// A move resets connections. NFS clients send their calls again, but an S3 client need not. With no fault, that
+// must not happen to it. So neither a hand-over nor the evening of the shares afterwards moves an address that has one.
 
 const (
 	// declineFor is how long after its last hand-over a front-end takes its share again.
@@ -25,29 +25,24 @@ const (
 
 // handOvers are under the host's lock.
 type handOvers struct {
-	askedAt  map[netip.Addr]time.Time
-	lastAt   time.Time
-	hasHeirs bool            // as of the last round
-	spares   func(Conn) bool // or nil
+	askedAt    map[netip.Addr]time.Time
+	lastAt     time.Time
+	hasHeirs   bool // as of the last round
+	sparedPort uint16
 }
 
-// Spare says which connections no hand-over may break. spares must not call the host.
-func (h *Host) Spare(spares func(Conn) bool) {
+// Spare names the port whose connections no hand-over may break.
+func (h *Host) Spare(port uint16) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.handOvers.spares = spares
+	h.handOvers.sparedPort = port
 }
 
 func (h *Host) isSpared(addr netip.Addr) bool {
+	flows := h.flows()[addr]
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.forgetClosed()
-	for c := range h.conns {
-		if h.handOvers.spares != nil && endpoint(c.LocalAddr()).Addr() == addr && h.handOvers.spares(c) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(flows, func(f flow) bool { return f.port == h.handOvers.sparedPort })
 }
 
 // CanHandOver reports whether this front-end answers at a floating address, and another would take it.

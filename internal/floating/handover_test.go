@@ -84,7 +84,7 @@ func TestNoHandOverBreaksAConnectionThatIsSpared(t *testing.T) {
 		stations[0].handOver(1)
 		s.after(2*time.Second, 1, 3)
 		for _, st := range stations {
-			st.host.Spare(func(c Conn) bool { return endpoint(c.LocalAddr()).Port() == port })
+			st.host.Spare(port)
 			for _, addr := range st.addresses() {
 				st.host.Track(openConn{local: netip.AddrPortFrom(addr, port)})
 				if st.host.CanHandOver(addr) {

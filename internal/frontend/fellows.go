@@ -1,11 +1,7 @@
 package frontend
 
 import (
-	"net"
-
 	"shoal/internal/cluster"
-	"shoal/internal/floating"
-	"shoal/internal/flow"
 	"shoal/internal/shed"
 )
 
@@ -19,13 +15,4 @@ func (f fellows) Reports() (reports []shed.Report) {
 		reports = append(reports, shed.Report{Load: shed.Load(p.Load), Age: p.Age})
 	}
 	return reports
-}
-
-// isSparedMoves reports whether a connection keeps its floating address from being handed over.
-func (f *frontend) isSparedMoves(c floating.Conn) bool {
-	if c.LocalAddr().(*net.TCPAddr).Port == f.S3.Addr().(*net.TCPAddr).Port {
-		return true
-	}
-	listed, isListed := c.(*flow.Conn)
-	return !f.ShedsForcibly && !(isListed && listed.Shed.SurvivesMove())
 }

@@ -70,7 +70,10 @@ func (r *request) mightSkipTruncation(spec *fs.Spec) bool {
 	return !isNewer
 }
 
-func (r *request) seemsToBeLinux() bool { return r.Credential.SeemsToBeLinux() }
+// seemsToBeLinux reports whether the client seems to be Linux, whose credentials have no stamp.
+func (r *request) seemsToBeLinux() bool {
+	return r.Credential.Stamp == 0 && len(r.Credential.Machine) > 0
+}
 
 // warnOfExisting judges a CREATE that has found a file with bytes or a protected one, and has left it as it was.
 func (r *request) warnOfExisting(dir fs.Ino, name string) error {

@@ -14,16 +14,13 @@ import (
 // But a client sends all the parts of a small checkpoint at once, and has no next request. So with Options.ShedsForcibly,
 // a part that is less than half received is refused. Nothing of it has taken effect. So is a download whose answer has not begun.
 //
-// No request shows that its client will try again. But boto3 follows one redirection to its bucket's region even if its
-// retries are off, and a download has no body to rewind. So its downloads are refused that way, without the option.
+// No request shows that its client will try again. A redirection is no way round that: an old boto3 follows it to Amazon,
+// and sends its later uploads there too. See journal/design/shedding-on-trial.md.
 
 // largeBody is the size from which a body counts as a transfer.
 const largeBody = 256 << 10
 
-var (
-	errShed              = &apiError{503, "ServiceUnavailable", "This front-end is far behind the others. Send the request again, on a new connection."}
-	errShedByRedirection = &apiError{307, "TemporaryRedirect", errShed.message}
-)
+var errShed = &apiError{503, "ServiceUnavailable", "This front-end is far behind the others. Send the request again, on a new connection."}
 
 // A transfer is the shed.Exit of an exchange.
 type transfer struct {
@@ -34,8 +31,6 @@ type transfer struct {
 	// state goes from refusable to one of the others, and never back.
 	state     atomic.Int32
 	interrupt func() // nil unless the request may be refused
-	// refusal is what it then gets.
-	refusal *apiError
 }
 
 const (
@@ -85,7 +80,7 @@ func (r *request) beginTransfer(size int64) {
 		return
 	}
 	if r.shedsForcibly && r.operation.name == "UploadPart" && r.isFirstOfAttempts() {
-		r.allowRefusal(errShed)
+		r.allowRefusal()
 	}
 	if t.interrupt != nil {
 		t.state.Store(refusable)
@@ -94,10 +89,9 @@ func (r *request) beginTransfer(size int64) {
 }
 
 // allowRefusal must come before the request's context is passed to whatever a refusal is to interrupt.
-func (r *request) allowRefusal(refusal *apiError) {
+func (r *request) allowRefusal() {
 	ctx, cancel := context.WithCancel(r.ctx)
 	r.ctx = ctx
-	r.transfer.refusal = refusal
 	r.transfer.interrupt = func() {
 		cancel()
 		r.control.SetReadDeadline(time.Now())
@@ -106,16 +100,8 @@ func (r *request) allowRefusal(refusal *apiError) {
 
 // expectDownload is for a GET, before its size is known.
 func (r *request) expectDownload() {
-	if r.transfer.interrupt != nil || r.http.ContentLength != 0 || !r.canGoElsewhere() || !r.isFirstOfAttempts() {
-		return
-	}
-	agent := r.header("User-Agent")
-	isBoto := strings.HasPrefix(agent, "Boto3/") || strings.HasPrefix(agent, "Botocore/")
-	switch {
-	case isBoto && !r.isAnonymous():
-		r.allowRefusal(errShedByRedirection)
-	case r.shedsForcibly:
-		r.allowRefusal(errShed)
+	if r.shedsForcibly && r.transfer.interrupt == nil && r.http.ContentLength == 0 && r.canGoElsewhere() && r.isFirstOfAttempts() {
+		r.allowRefusal()
 	}
 }
 
@@ -129,7 +115,7 @@ func (r *request) refuseAtOnce() (finish func(error) error) {
 	stop := context.AfterFunc(r.ctx, func() {
 		isRefused := r.transfer.isRefused()
 		if isRefused {
-			r.fail(r.refusal())
+			r.fail(errShed)
 			r.control.Flush() // If that fails, the client has gone.
 		}
 		wasSent <- isRefused
@@ -151,15 +137,7 @@ func (r *request) endTransfer(err error) error {
 	if err == nil || !r.transfer.isRefused() {
 		return err
 	}
-	return r.refusal()
-}
-
-// refusal also sets the headers that go with it.
-func (r *request) refusal() error {
-	if r.transfer.refusal == errShedByRedirection {
-		r.set(regionHeader, r.region)
-	}
-	return r.transfer.refusal
+	return errShed
 }
 
 // canGoElsewhere is false for a client that has named this very front-end.

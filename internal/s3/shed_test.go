@@ -93,15 +93,17 @@ func TestSheddingRefusesOnlyAFirstAttemptAtAPartAndOnlyIfAllowed(t *testing.T) {
 	r.wantContent("whole", content)
 }
 
-func TestSheddingRefusesADownloadOnlyIfItsClientWillAskAgain(t *testing.T) {
-	const named, boto, first = "Host: " + domain, "User-Agent: Boto3/1.43.11 Botocore/1.43.11", "Amz-Sdk-Request: attempt=1"
+func TestSheddingRefusesADownloadOnlyIfAllowedAndNeverRedirectsIt(t *testing.T) {
+	// This boto3 takes a redirection for one to Amazon.
+	const named, boto, first = "Host: " + domain, "User-Agent: Boto3/1.24.59 Botocore/1.27.59", "Amz-Sdk-Request: attempt=1"
 	for name, c := range map[string]struct {
 		isForcible bool
 		headers    []string
 		outcome    string
 	}{
-		"boto3":                 {false, []string{named, boto, first}, "307"},
-		"its second attempt":    {false, []string{named, boto, "Amz-Sdk-Request: attempt=2"}, "200"},
+		"boto3":                 {false, []string{named, boto, first}, "200"},
+		"boto3, forcibly":       {true, []string{named, boto, first}, "ServiceUnavailable"},
+		"its second attempt":    {true, []string{named, boto, "Amz-Sdk-Request: attempt=2"}, "200"},
 		"another SDK":           {false, []string{named, first}, "200"},
 		"another SDK, forcibly": {true, []string{named, first}, "ServiceUnavailable"},
 		"no SDK, forcibly":      {true, []string{named}, "200"},
@@ -135,7 +137,7 @@ func TestSheddingRefusesADownloadOnlyIfItsClientWillAskAgain(t *testing.T) {
 			if got.outcome != c.outcome || !response.Close || (c.outcome == "200" && got.body != content) {
 				t.Fatalf("it got %s: %+v", got.outcome, response)
 			}
-			if hasRegion := response.Header.Get("X-Amz-Bucket-Region") == region; hasRegion != (c.outcome == "307") {
+			if response.Header.Get("X-Amz-Bucket-Region") != "" {
 				t.Errorf("it got the headers %v", response.Header)
 			}
 		})

@@ -8,12 +8,11 @@ import (
 
 // A Conn stands for one connection of a client. A nil Conn counts nothing, and never leaves.
 type Conn struct {
-	shedder      *Shedder
-	host, local  netip.Addr
-	opened       time.Time
-	isLeaving    atomic.Bool
-	survivesMove atomic.Bool
-	awaited      atomic.Int32 // see AwaitClient
+	shedder     *Shedder
+	host, local netip.Addr
+	opened      time.Time
+	isLeaving   atomic.Bool
+	awaited     atomic.Int32 // see AwaitClient
 
 	// These are under the shedder's lock.
 	// clientsShare is the share of the latest looks at which the wait was the client's.
@@ -107,16 +106,6 @@ func (c *Conn) ClientHasMoved() {
 		c.awaited.Add(-1)
 	}
 }
-
-// SetSurvivesMove says whether the client is known to carry on if its address moves, even in the middle of a reply.
-func (c *Conn) SetSurvivesMove(survives bool) {
-	if c != nil {
-		c.survivesMove.Store(survives)
-	}
-}
-
-// SurvivesMove is false until SetSurvivesMove has said otherwise.
-func (c *Conn) SurvivesMove() bool { return c != nil && c.survivesMove.Load() }
 
 // leavesBy needs the shedder's lock.
 func (c *Conn) leavesBy(way Way) bool { return c.exit != nil && c.exit.Way() == way }

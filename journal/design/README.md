@@ -29,7 +29,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [a-still-map](a-still-map.md) | Why uneven load changed the map, and a judge that waits for 8 s |
 | [slow-enclosures](slow-enclosures.md) | Telling a slow enclosure from a busy one, and going round it at no cost in redundancy; starved front-ends |
 | [shedding](shedding.md) | Moving clients off a front-end that is far behind, by loads in the heartbeats |
-| [whose-wait](whose-wait.md) | Telling a slow front-end from slow clients, and the ways of shedding that are safe by default |
+| [whose-wait](whose-wait.md) | Telling a slow front-end from slow clients, and two ways of shedding that were defaults for a while |
 | [least-backlog](least-backlog.md) | How a mount chooses the front-end of each transfer, and withdraws those that are stuck |
 | [shedding-on-trial](shedding-on-trial.md) | Which real clients shedding broke, and which it did not |
 | [spare-width](spare-width.md) | Space against the bytes that are rewritten when one of few enclosures is lost |

@@ -1,6 +1,8 @@
 # Whose wait is it?
 
-*2027-01-10. In force.* A front-end [sheds](shedding.md) only for a wait of its own. Shedding holds up no small call, and by default it uses only ways out that the client at hand is known to survive.
+*2027-01-10. In force, but for two defaults.* A front-end [sheds](shedding.md) only for a wait of its own. Shedding holds up no small call.
+
+**The 307 has been removed, and floating addresses need `--shed-forcibly` again:** see [the second trial](shedding-on-trial.md#the-second-trial). The figures of real clients below are from before that.
 
 ## The problem
 
@@ -45,7 +47,7 @@ That was suspected of the samples' p99 of 3.2 s on machines, but cannot have bee
 Cancelling alone gained nothing, since a read waits for what it has asked of the enclosures, which took 5 s. And the last step shows that **returns were mostly false.** Connections that one front-end shed arrived at another, which took them for its own coming back.
 With one client host, or behind a proxy, it then shed nothing for 16 s. Shorter rests for all hosts had the same gain, but moved pinned clients five times each in the model, where the test allows three.
 
-## Ways out that are safe
+## Ways out that seemed safe
 
 | Client | By default | Why |
 |---|---|---|

@@ -3,8 +3,9 @@
 
     test/shaped/linux.py [OPTION OF run.py...] SHOAL
 
-Give --floating and --frontend-link, and slow front-ends or --fault frozen-frontend. One emulated machine has all the
-mounts, so keep the links to a few MB/s. It checks every byte. It needs what run.py does, and test/clients/with-linux-nfs --install.
+Give --floating and --frontend-link, and either --fault frozen-frontend, or slow front-ends and
+--frontend-flag=--shed-forcibly. One emulated machine has all the mounts, so keep the links to a few MB/s.
+It checks every byte. It needs what run.py does, and test/clients/with-linux-nfs --install.
 """
 
 import contextlib

@@ -38,10 +38,6 @@ func (s *Server) ShedIf(mayClose func(*Credential) bool, isBehindBalancer bool) 
 func (c *conn) noteCaller(h *Header, credential *Credential) {
 	isMount := credential.Mount != 0 || h.verifierFlavour == verifierDates
 	c.mustStay = c.mustStay || isMount || c.server.mayClose == nil || !c.server.mayClose(credential)
-	if h.flavour != authNone {
-		c.isForeign = c.isForeign || isMount || c.pingedAsUser || !credential.SeemsToBeLinux()
-		c.shed.SetSurvivesMove(!c.isForeign)
-	}
 }
 
 // beginTransfer is for each large call.

@@ -143,33 +143,3 @@ func TestANativeMountIsNeverShed(t *testing.T) {
 	}
 	close(f.gate)
 }
-
-func TestOnlyLinuxIsKnownToSurviveAMoveOfItsAddress(t *testing.T) {
-	from := func(stamp uint32) []byte {
-		const name = 'h' << 24
-		return record(words(1, typeCall, rpcVersion, testProgram, testVersion, procFetch, AuthSys, 24, stamp, 1, name, 0, 0, 0, authNone, 0, 0))
-	}
-	linux, other, nobody := from(0), from(1234), record(echo(1, nil))
-	for name, c := range map[string]struct {
-		calls    [][]byte
-		survives bool
-	}{
-		"Linux":                     {[][]byte{nobody, linux, nobody}, true},
-		"one that has not said":     {[][]byte{nobody}, false},
-		"another client":            {[][]byte{other}, false},
-		"a proxy for one of either": {[][]byte{other, linux}, false},
-	} {
-		f := newFixture(t, smallBudget)
-		l := listenToShed(t, new(shed.Shedder))
-		client := dial(t, l)
-		conn, _ := l.Accept()
-		go f.ServeConn(f.ctx, conn)
-		for _, call := range c.calls {
-			client.Write(call)
-			client.receive()
-		}
-		if got := conn.(*flow.Conn).Shed.SurvivesMove(); got != c.survives {
-			t.Errorf("%s survives: %v", name, got)
-		}
-	}
-}
