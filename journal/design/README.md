@@ -5,7 +5,7 @@ Figures are from the time of writing; [performance](../../docs/performance.md) h
 An entry about a decision opens with its date, its status, the decision and its commits. It links the patches of the options that lost.
 The work between 0f42d24 and 6c8090a was combined into the latter, so the commits that are named from that time are not in the history.
 
-"The design" is [the plan from before any code](starting-design.md), which also defines most of the journal's terms. [The architecture](../../docs/architecture.md)
+"The design" is [the plan from before any code](starting-design.md), which also defines most of the journal's terms. [The architecture](../../docs/internals/architecture.md)
 has replaced it. A † marks a rule with which that plan closed a known hole, and which has a test that fails without it.
 
 | Where we began | |

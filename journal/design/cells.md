@@ -67,7 +67,7 @@ cebff40 has four policies for when to swap all at once. In `test/crowd`, 25 writ
 
 A fork costs both rivals four round trips, so among 80 front-ends, swapping all at once regardless doubles the time. The receipts already say
 who wrote a page lately, so the last policy needs no new state. With it a write or a create takes two round trips instead of
-four, and a PUT three instead of seven ([costs](../../docs/costs.md)). If all three members refuse a swap with the same version, that tells the writer as much as a read would.
+four, and a PUT three instead of seven ([costs](../../docs/internals/costs.md)). If all three members refuse a swap with the same version, that tells the writer as much as a read would.
 
 **A wrong guess, on paper.** We thought that a complete version could have no rival anywhere, since every member went
 to it straight from the version before. That holds only within one configuration:

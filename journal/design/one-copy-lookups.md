@@ -247,7 +247,7 @@ Storms of small files are as they were. These are files a second in `LatencyOf`,
 
 In the last row, 13 to 37 of 4,000 transactions were run again, where none had been. That is not explained.
 
-**The price** is a second trip for a page that another front-end has changed in the last 0.1 s, and an op for each note. [The costs](../../docs/costs.md) show both cases at their worst.
+**The price** is a second trip for a page that another front-end has changed in the last 0.1 s, and an op for each note. [The costs](../../docs/internals/costs.md) show both cases at their worst.
 
 ### Wrong guesses, in building it
 
