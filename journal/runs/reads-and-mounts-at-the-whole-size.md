@@ -99,7 +99,7 @@ The storm over S3 now ends. It made 18,700 files a second, and deleted 8,600. It
 
 ## What stands in the way
 
-- **The body** ends at 1.2 to 1.5 times the limit. The relay sends no parity and makes no commit, and these stripes carry 9% of parity, or more with holes. Enclosures were idle for over two fifths of the time, but the tunnels do not show their limit as CPU.
-- **The tail** is 0.8 to 4.3 s with almost no throughput. It was not traced. Over NFS with no balancer it is a slow front-end: a hand-over of its floating address [is not safe by default](../design/whose-wait.md).
-- **The mounts' CPU.** One machine's eight mounts took 54 s of it for a round of about 2.2 GB each way and 2.5 GB of the corpus, three fifths of that in the kernel. 25d8cf4e's took 77 s.
+- **Nine writers in ten** end at 1.3 to 1.5 times the limit. The relay sends no parity and makes no commit, and these stripes carry 9% of parity, or more with holes. Enclosures were idle for over two fifths of the time, but the tunnels do not show their limit as CPU.
+- **The tail** is 0.7 to 4.3 s with almost no throughput. It was not traced. Over NFS with no balancer it is a slow front-end: a hand-over of its floating address [is not safe by default](../design/whose-wait.md).
+- **The mounts' CPU.** One machine's eight mounts took 54 s of it for a round of about 2.2 GB each way and their share of the corpus, three fifths of that in the kernel. 25d8cf4e's took 77 s.
   So a slow client machine hurts them most, and their samples wait for seconds. Pacing the writes did not help. Nobody has profiled a mount on such a machine.
