@@ -41,6 +41,8 @@ With nothing shed, the rig of floating addresses still had a few resets and hang
 | boto3 1.24, with botocore 1.27 | It dropped `endpoint_url`, and addressed the GET to `http://s3.us-east-1.amazonaws.com`. **So it did the next PUT to that bucket, with its bytes** |
 | AWS CLI 1.45 and 2.36 | They have names of their own, and got none |
 
+On real processes, boto3 1.24 made 32 downloads through four front-ends, one with an eighth of a link. Eight were addressed to Amazon. Without the 307 all were right, with retries off. So they were with `--shed-forcibly` and retries on, after ten 503s.
+
 That botocore looks the region up among Amazon's endpoints, and remembers the result for the bucket. A test of the version would mend this case. But the agent's name does not say what handles the answer, and a wrong guess sends data to a stranger.
 So no flag brings the redirection back. With `--shed-forcibly` boto3's downloads get the 503 of any SDK. By default they wait, which cost 38.8 s against 24.7 for the last of 48.
 
@@ -51,5 +53,7 @@ So no flag brings the redirection back. With `--shed-forcibly` boto3's downloads
 - The return drains nothing, and the verdict can be wrong. So a cluster with no fault would reset Linux's calls in mid-flight, and no fault test checks promise 3 across that.
 
 Telling Linux's connections from others was then needless, and was taken out. To make it a default again, count the kernel's sockets after the address has been lowered, raise it again if one is not Linux's, and add that fault test.
+
+**Still so:** that boto3 also turns to Amazon if it is given the wrong region, since the refusal names the right one, as Amazon's does. 25d8cf4e sends the same refusal.
 
 Not tried: s3fs (today's aiobotocore has a name of its own), boto3 with the CRT, TLS, and any real NFS client.
