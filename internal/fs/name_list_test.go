@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/fabric"
 	"shoal/internal/fs"
 	"shoal/internal/keyspace"
 	"shoal/test/stack"
@@ -186,5 +187,57 @@ func TestAListingThatBeginsFromHintsChecksTheRightsOfNow(t *testing.T) {
 		s.give("d", bob, 0o700)
 		_, err = s.a.ReadDirPlus(s.Context(), alice, s.ino("d"), 0, 10)
 		s.expectError(err, fs.ErrAccess)
+	})
+}
+
+// The file's inode is read early, for the place that its directory then leaves.
+func TestAListingNeverShowsAFileAsItWasBeforeItsDirectoryWasMoved(t *testing.T) {
+	t.Parallel()
+	for step, pause := range stack.EveryPause() {
+		stage(t, func(s *scene) {
+			s.build("draft/f=half saved/")
+			s.do(s.widen("saved"))
+			finishListing := s.beginListing(pause, fs.Query{Limit: 10})
+			s.do(s.write("draft/f", 0, "complete"), s.rename("draft", "saved/1"))
+			if got := finishListing(); strings.Contains(got, "saved/1/f:4") {
+				s.Errorf("paused at step %d, the listing is %s", step, got)
+			}
+		})
+	}
+}
+
+// Some libraries put a directory's key whenever they are about to write there, and a job has thousands of writers.
+func TestAListingEndsAlthoughItsDirectorysKeyIsPutAllTheTime(t *testing.T) {
+	t.Parallel()
+	stage(t, func(s *scene) {
+		s.build("d/= d/f=1")
+		isRead := func(_ int, op *fabric.Op) bool { return len(op.Patches) == 0 && !op.Urgent }
+		var got string
+		listed := make(chan error, 1)
+		trap := s.a.Host.PauseBefore(isRead)
+		go func() {
+			page, more, err := s.a.List(s.Context(), root, bucket, fs.Query{Prefix: "d/", Limit: 10})
+			got = describePage(page, more)
+			listed <- err
+		}()
+		// A put between any two ops would starve the read of one leaf's copies.
+		const opsPerPut = 3
+		for ops, isListing := 0, true; isListing; s.a.Host.Resume() {
+			select {
+			case <-trap:
+				if ops++; ops%opsPerPut == 0 {
+					time.Sleep(time.Millisecond)
+					s.do(s.put("d/", ""))
+				}
+				trap = s.a.Host.PauseAfter(isRead)
+			case err := <-listed:
+				s.a.Host.Disarm()
+				s.Must(err)
+				isListing = false
+			}
+		}
+		if !strings.HasPrefix(got, "[d/:") || !strings.HasSuffix(got, " d/f:1]") {
+			s.Errorf("the listing is %s", got)
+		}
 	})
 }

@@ -21,15 +21,19 @@ const (
 	maxDepthAhead = 8
 )
 
-// A sighting is one value of an entry.
+// A sighting is one value of an entry, on one visit to its directory. A directory that is moved may be
+// visited again, and what was read for its old place may be from before it had the new one.
 type sighting struct {
-	dir  Ino
-	name string
+	visit *txn.View // in which the directory's entries are read
+	dir   Ino
+	name  string
 	schema.Link
 	written Time
 }
 
-func sightingOf(dir Ino, c child) sighting { return sighting{dir, c.name(), c.Link, c.written} }
+func sightingOf(visit *txn.View, dir Ino, c child) sighting {
+	return sighting{visit, dir, c.name(), c.Link, c.written}
+}
 
 // lookahead is what a listing has read before it was needed.
 type lookahead struct {
@@ -80,7 +84,7 @@ func (l *lister) readBatchInodes(at *level) error {
 		if !l.needsInode(at.base, c) {
 			continue
 		}
-		view := l.early[sightingOf(at.dir, c)]
+		view := l.early[sightingOf(at.view, at.dir, c)]
 		if view == nil {
 			view = fresh
 		}
@@ -122,7 +126,7 @@ func (l *lister) guessFirstBatch(at *level) {
 	for _, c := range guessed.batch {
 		if l.needsInode(at.base, c) {
 			keys = append(keys, c.Ino.Key())
-			l.early[sightingOf(at.dir, c)] = view
+			l.early[sightingOf(view, at.dir, c)] = view
 		}
 	}
 	if view.Prefetch(keys) != nil {
@@ -183,7 +187,7 @@ func (l *lister) readChildrenOf(dirs []dirAhead) (below []dirAhead) {
 		for _, c := range children {
 			if l.needsInode(d.base, c) && (c.Kind == Directory || d.base+c.key > l.After) {
 				keys = append(keys, c.Ino.Key())
-				l.early[sightingOf(d.ino, c)] = view
+				l.early[sightingOf(d.view, d.ino, c)] = view
 				below = l.appendIfEntered(below, d.base, c, view)
 			}
 		}

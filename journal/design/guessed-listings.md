@@ -64,3 +64,16 @@ The page is made only from leaves that were read during the call. But the old or
 | `Range: bytes=N-` | Mapped 4 GiB before its first byte: 216 ops in an object of 400 parts | 42. The first window is 16 MiB, and each next is 16 times as long. Only a range that starts inside an object with a tag does that, so whole downloads are as they were |
 | `?partNumber=` | Read every part's record: 51 ops among 2,000 | 3, by a search of the layout |
 | A listing of uploads | Reads all of a bucket's uploads for each page | **The same.** An order by key needs a new record and a feature |
+
+## What a second reader tried
+
+On real processes, 1,245 listings of two random namespaces, with many delimiters, prefixes, markers and page sizes, were the same as those of 25d8cf4e. So were parts and open ranges.
+Ten clients made 4,600 PUTs and DELETEs in shared implied directories through three front-ends, and listed after each. No acked change was missed, and no prefix was left.
+
+| Found | Fix | Test |
+|---|---|---|
+| A directory that was moved during a listing was entered again with the inodes that had been read early for its old place. A file had its old size under its new key | An early inode counts only for the visit that it was read for | `AListingNeverShowsAFileAsItWasBeforeItsDirectoryWasMoved` |
+| Each put of the key `d/` began a listing of `d/` again, until that failed | Only a start that rests on hints must agree with the check on more than its place | `AListingEndsAlthoughItsDirectorysKeyIsPutAllTheTime` |
+
+Two things were seen by reading, and left. A page's rights are now checked only after its reads. So if hints are from before a directory was closed, and it is opened again during the call, the page may have a name that went just before that.
+And an open range now needs its object again after 16 MiB, not 4 GiB. A slow download of an object that was replaced over a minute ago therefore fails sooner, as docs/s3.md allows.
