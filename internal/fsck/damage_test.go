@@ -127,10 +127,16 @@ func (s *scene) rotPage(a cell.Addr, copies int) {
 
 // rotAgainIfMended is for a page with one rotten copy, which a reader mends if it happens to choose that copy.
 func (s *scene) rotAgainIfMended() {
-	_, bad, err := s.DB.Cells().Audit(s.Context(), s.rotten)
-	s.Must(err)
-	if bad == 0 {
+	badCopies := func() int {
+		_, bad, err := s.DB.Cells().Audit(s.Context(), s.rotten)
+		s.Must(err)
+		return bad
+	}
+	if badCopies() == 0 {
 		s.rotPage(s.rotten, 1)
+	}
+	if first, second := badCopies(), badCopies(); first != 1 || second != 1 {
+		s.Fatalf("audits found %d bad copies and then %d, but should leave the one alone", first, second)
 	}
 }
 
