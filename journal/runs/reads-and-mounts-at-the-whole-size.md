@@ -103,3 +103,16 @@ The storm over S3 now ends. It made 18,700 files a second, and deleted 8,600. It
 - **The tail** is 0.7 to 4.3 s with almost no throughput. It was not traced. Over NFS with no balancer it is a slow front-end: a hand-over of its floating address [is not safe by default](../design/whose-wait.md).
 - **The mounts' CPU.** One machine's eight mounts took 54 s of it for a round of about 2.2 GB each way and their share of the corpus, three fifths of that in the kernel. 25d8cf4e's took 77 s.
   So a slow client machine hurts them most, and their samples wait for seconds. Pacing the writes did not help. Nobody has profiled a mount on such a machine.
+
+## On 32 cores
+
+4a9de17b and 25d8cf4e took three turns each at `scripts/crowd.sh --rows cycle --protocols 'nfs s3 mount'`, with 80 front-ends and one loader. 25d8cf4e's first turn passed its limit of 200 s, and gave nothing.
+The mounts gain, but **their samples wait two and a half times as long, and the stall over NFS is 8% longer.**
+
+| Each turn, s | NFS: 25d8cf4e; new | S3 | 64 mounts |
+|---|---|---|---|
+| Median stall | 2.39, 2.37; 2.65, 2.57, 2.57 | 2.65, 2.72; 2.72, 2.59, 2.63 | 12.9, 12.7; 7.3, 7.2, 7.2 |
+| Worst stall | 2.53, 2.48; 2.71, 2.59, 2.65 | 2.73, 2.76; 2.85, 2.62, 2.68 | 13.0, 12.7; 9.1, 7.7, 8.0 |
+| Samples' p99 meanwhile | 0.79, 0.76; 0.86, 0.80, 0.79 | 0.52, 0.71; 0.84, 0.78, 0.84 | 1.5, 1.5; 3.8, 4.0, 3.5 |
+| Restore | 1.75, 1.60; 1.78, 1.71, 1.64 | 1.53, 1.56; 1.58, 1.54, 1.60 | 5.4, 5.4; 4.3, 4.4, 4.3 |
+| Delete | 2.36, 2.54; 2.54, 2.49, 2.43 | 2.67, 2.72; 2.80, 2.53, 2.48 | 12.3, 11.8; 3.7, 3.7, 3.6 |
