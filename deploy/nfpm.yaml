@@ -20,5 +20,10 @@ contents:
   - { src: completions/shoal.zsh, dst: /usr/share/zsh/vendor-completions/_shoal }
   - { src: completions/shoal.fish, dst: /usr/share/fish/vendor_completions.d/shoal.fish }
   - { src: LICENSE, dst: /usr/share/doc/shoal/copyright }
+  - { src: "*.md", dst: /usr/share/doc/shoal/ }
+  - { src: LICENSE, dst: /usr/share/doc/shoal/LICENSE }
+  - { src: examples, dst: /usr/share/doc/shoal/examples, type: tree }
+  - { src: journal, dst: /usr/share/doc/shoal/journal, type: tree }
+  - { src: test, dst: /usr/share/doc/shoal/test, type: tree }
   - { src: docs, dst: /usr/share/doc/shoal/docs, type: tree }
   - { src: deploy, dst: /usr/share/doc/shoal/deploy, type: tree }

@@ -30,7 +30,9 @@ for arch in amd64 arm64; do
 	# gRPC's tracing, which nothing uses, would add 9 MB.
 	GOARCH=$arch go build -trimpath -tags grpcnotrace -ldflags "-X shoal/internal/fabric/release.version=$version" -o "$tree/shoal" ./cmd/shoal
 	ln -s shoal "$tree/mount.shoal"
-	cp -r LICENSE README.md CHANGELOG.md docs deploy "$work/completions" "$tree"
+	cp -r "$work/completions" "$tree"
+	# The manual comes with all that it links to.
+	cp -r --parents LICENSE {README,CHANGELOG,CONTRIBUTING}.md docs deploy examples journal test/faults/README.md "$tree"
 	tar --create --gzip --owner 0 --group 0 --file "dist/$name.tar.gz" --directory "$work" "$name"
 	env --chdir "$tree" GOARCH=$arch PACKAGE_VERSION="$version" \
 		"$work/nfpm" package --config deploy/nfpm.yaml --packager deb --target "$repo/dist"

@@ -67,6 +67,7 @@ func (b *benchFlags) train() *cobra.Command {
 	f.IntVar(&w.Writers, "writers", w.Writers, "ranks that each save a shard")
 	f.IntVar(&w.SmallFiles, "small-files", w.SmallFiles, "small files that each rank saves too")
 	f.IntVar(&w.Rounds, "rounds", w.Rounds, "checkpoints to save")
+	f.DurationVar(&w.RoundsFor, "rounds-for", 0, "begin no round later than this after the first, so that a slow run still reports before its --deadline")
 	f.IntVar(&w.Retain, "retain", w.Retain, "checkpoints to keep; older ones are deleted")
 	f.DurationVar(&w.Interval, "interval", w.Interval, "time of reading alone before each checkpoint")
 	f.DurationVar(&w.Pause, "pause", 0, "time between saving and restoring, in which a script can drop caches")

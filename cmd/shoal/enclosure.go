@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"shoal/internal/enclosure"
+	"shoal/internal/fabric/socket"
 	"shoal/internal/local"
 )
 
@@ -42,10 +43,9 @@ lost drive until it appears, since its device may just not be mounted.`,
 			if err := serveMetrics(cmd.Context(), admin, e.Metrics()...); err != nil {
 				return errors.Join(err, e.Close())
 			}
-			removeDeadSocket(socket)
-			l, err := listen("unix", socket, "socket")
+			l, err := listenForServers(socket)
 			if err == nil {
-				slog.Info("enclosure serves", "socket", socket, "drives", len(o.Drives))
+				slog.Info("enclosure serves", "socket", l.Addr(), "drives", len(o.Drives))
 				err = e.Serve(cmd.Context(), l)
 			}
 			return errors.Join(err, e.Close())
@@ -62,6 +62,20 @@ lost drive until it appears, since its device may just not be mounted.`,
 	registerMetricsAddress(f, &admin)
 	node.register(cmd)
 	return cmd
+}
+
+func listenForServers(name string) (net.Listener, error) {
+	removeDeadSocket(name)
+	l, err := listen("unix", name, "socket")
+	if err == nil {
+		return l, nil
+	}
+	standIn, standInErr := socket.ListenInstead(name)
+	if standIn == nil {
+		return nil, errors.Join(err, standInErr)
+	}
+	slog.Warn("another user has taken the socket's name; servers that run as this enclosure's user will find its stand-in", "socket", name)
+	return standIn, nil
 }
 
 // removeDeadSocket removes the file that a killed enclosure left behind.

@@ -92,11 +92,11 @@ SIGTERM answers the requests in flight first.`,
 	// because it needs DNS names for the buckets. Give it every host name that S3 clients use, in either
 	// style. See journal/bugs/vhost1-virtual-host-taken-for-a-path.md.
 	f.StringSliceVar(&o.Domains, "s3-domain", nil, "serve S3 under this `domain`, and find buckets in host names under it; other names with a dot are refused")
-	// --shed-forcibly lets a slow front-end refuse parts that it has hardly begun, and hand over floating addresses. Nothing else
+	// --shed-forcibly lets a slow front-end refuse S3 transfers that it has hardly begun, and hand over floating addresses. Nothing else
 	// shortens a checkpoint of a few parts for each writer, or one on floating addresses. It is off because the 503 fails a client
 	// that has no retries or cannot rewind a part, and a move hangs libnfs 4.0. Turn it on if all clients are Linux's, native
 	// mounts, or the SDKs' transfer managers with retries. See journal/design/shedding.md.
-	f.BoolVar(&o.ShedsForcibly, "shed-forcibly", false, "when far behind the others, also refuse S3 parts and hand over floating addresses; not all clients survive that")
+	f.BoolVar(&o.ShedsForcibly, "shed-forcibly", false, "when far behind the others, also refuse S3 parts and downloads, and hand over floating addresses; not all clients survive that")
 	// --floating-interface lets an NFS mount outlive its front-end: Linux's client waited 1.65 s after a kill.
 	// It is off because it needs spare addresses, CAP_NET_ADMIN and CAP_NET_RAW. Turn it on where NFS clients
 	// mount front-ends with no balancer between. See journal/design/floating-addresses.md.

@@ -70,6 +70,7 @@ func newRootCommand() *cobra.Command {
 		newTrashCommand(),
 		newSnapshotCommand(),
 		newCloneCommand(),
+		newJobsCommand(),
 		newAddressCommand(),
 		newLocksCommand(),
 		newGrowCommand(),

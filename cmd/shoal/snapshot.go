@@ -93,22 +93,31 @@ the oldest frees that much. The front-ends measure it in the background.`,
 
 func newSnapshotDiffCommand(t *target) *cobra.Command {
 	var asJSON, toSend, toRemove, asObjects bool
+	var options fs.DiffOptions
 	cmd := &cobra.Command{
 		Use:   "diff PROJECT FROM TO",
 		Short: "List the paths that differ between two snapshots",
 		Long: `List the paths that differ between two snapshots.
 
-Each is added, removed or changed. What has been renamed is removed under its old path,
-and added under the new. The command reads all the metadata of both, but no data.`,
+Each is added, removed or changed. A file that has been renamed is removed under its old
+path, and added under the new. In the table, a renamed directory is one line. For programs
+it is removed and added with all its contents, unless --json is given with --renames.
+
+The command reads only the metadata that has changed, and no data. With --objects or --full,
+or if a snapshot is from before the feature change-marks, it reads all the metadata of both.`,
 		Example: "  shoal snapshot diff /vision v2 v3",
 		Args:    wantArgs(3, 3),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return t.withProject(cmd, observer, args[0], func(ctx context.Context, files *fs.FS, top projectTop) error {
-				diff := files.DiffSnapshots
+			if !cmd.Flags().Changed("renames") {
+				options.Renames = !asJSON && !toSend && !toRemove
+			}
+			return t.withProject(cmd, observer, args[0], func(ctx context.Context, files *fs.FS, top projectTop) (err error) {
+				var found []fs.Difference
 				if asObjects {
-					diff = files.DiffObjects
+					found, err = files.DiffObjects(ctx, top.ino, args[1], args[2])
+				} else {
+					found, err = files.DiffSnapshots(ctx, top.ino, args[1], args[2], options)
 				}
-				found, err := diff(ctx, top.ino, args[1], args[2])
 				switch {
 				case err != nil:
 					return err
@@ -118,6 +127,9 @@ and added under the new. The command reads all the metadata of both, but no data
 					return printPaths(found, fs.Removed)
 				}
 				return printList(found, asJSON, "CHANGE\tPATH", func(d fs.Difference) string {
+					if d.Change == fs.Renamed {
+						return fmt.Sprintf("%s\t%s -> %s", d.Change, printablePath(d.From), printablePath(d.Path))
+					}
 					return fmt.Sprintf("%s\t%s", d.Change, printablePath(d.Path))
 				})
 			})
@@ -127,7 +139,10 @@ and added under the new. The command reads all the metadata of both, but no data
 	cmd.Flags().BoolVar(&toSend, "to-send", false, "print only the added and changed paths, each followed by a zero byte, as for tar --null")
 	cmd.Flags().BoolVar(&toRemove, "to-remove", false, "the same for the removed paths")
 	cmd.Flags().BoolVar(&asObjects, "objects", false, "compare what S3 serves, so that a symbolic link changes with the file that it leads to")
+	cmd.Flags().BoolVar(&options.Renames, "renames", false, "report a renamed directory as one change (default true for the table)")
+	cmd.Flags().BoolVar(&options.Full, "full", false, "read all the metadata of both snapshots, and report no renames")
 	cmd.MarkFlagsMutuallyExclusive("json", "to-send", "to-remove")
+	cmd.MarkFlagsMutuallyExclusive("renames", "to-send", "to-remove")
 	return cmd
 }
 

@@ -28,6 +28,9 @@ func TestSnapshotCommands(t *testing.T) {
 	if diff := o.run("snapshot", "diff", "/corpus", "v1", "v2", "--to-send"); diff != "striped\x00" {
 		t.Errorf("snapshot diff: %q", diff)
 	}
+	if diff := o.run("snapshot", "diff", "/corpus", "v1", "v2"); !strings.HasSuffix(diff, "changed  striped\n") {
+		t.Errorf("snapshot diff: %q", diff)
+	}
 	o.run("snapshot", "delete", "/corpus", "v2")
 	o.refused("no such snapshot", "snapshot", "diff", "/corpus", "v1", "v2")
 	if err := s3.Delete(ctx, "corpus", ".snapshot/v1/striped"); s3client.CodeOf(err) != "AccessDenied" {

@@ -100,7 +100,11 @@ func (t *target) withStack(cmd *cobra.Command, as role, use func(context.Context
 		return err
 	}
 	defer stack.Close()
-	return use(cmd.Context(), stack)
+	err = use(cmd.Context(), stack)
+	if err == nil {
+		_ = stack.FS.Marker().NarrowAll(cmd.Context()) // A mark that stays wide only slows a diff.
+	}
+	return err
 }
 
 // observe returns a bare session, for which the tree need not be readable.

@@ -19,6 +19,7 @@ var (
 	canLoseDesc = prometheus.NewDesc("shoal_status_can_lose_drives", "How many more drives can be lost.", nil, nil)
 	problemDesc = prometheus.NewDesc("shoal_status_problem", "1 for each problem that shoal status reports.", []string{"code", "severity"}, nil)
 	fillDesc    = prometheus.NewDesc("shoal_status_fill_ratio", "The share of a space that is used.", []string{"space"}, nil)
+	doubledDesc = prometheus.NewDesc("shoal_status_doubled_strips", "Strips that needlessly share an enclosure with another of their stripe.", nil, nil)
 	rebuildDesc = prometheus.NewDesc("shoal_status_rebuild_bytes", "Bytes that are yet to be rebuilt or verified.", nil, nil)
 
 	projectBytesDesc     = projectDesc("bytes", "The bytes that count towards a project's quota.")
@@ -94,6 +95,7 @@ func (c *Console) collect(out chan<- prometheus.Metric) {
 	}
 	if s.CanLose != nil {
 		gauge(canLoseDesc, float64(*s.CanLose))
+		gauge(doubledDesc, float64(s.DoubledStrips))
 		gauge(fillDesc, s.Data.Fill(), "data")
 		gauge(fillDesc, s.Metadata.Fill(), "metadata")
 		gauge(fillDesc, s.Buffer.Fill(), "buffer")

@@ -24,8 +24,10 @@ type Status struct {
 	// losing data or service. Like the other pointers, it is nil if unknown.
 	CanLose *int `json:"can_lose"`
 	// CanLoseEnclosure says whether any one enclosure can be lost instead.
-	CanLoseEnclosure *bool     `json:"can_lose_enclosure"`
-	Problems         []Problem `json:"problems"` // the worst first
+	CanLoseEnclosure *bool `json:"can_lose_enclosure"`
+	// DoubledStrips share an enclosure with another strip of their segment, until upkeep can part them.
+	DoubledStrips int       `json:"doubled_strips"`
+	Problems      []Problem `json:"problems"` // the worst first
 
 	Data     *Space `json:"data"`
 	Metadata *Space `json:"metadata"`

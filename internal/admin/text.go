@@ -89,6 +89,9 @@ func (s Status) figures() (lines []string) {
 		}
 		row("Rebuild", "%s", left)
 	}
+	if s.DoubledStrips > 0 {
+		row("Doubled", "%d strips share an enclosure with another of their stripe", s.DoubledStrips)
+	}
 	if len(s.Enclosures) == 0 {
 		return lines
 	}

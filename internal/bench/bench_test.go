@@ -234,3 +234,17 @@ func TestStalledReadsCountFromWhenTheyWereDue(t *testing.T) {
 		t.Errorf("want 1000 reads with a p50 of 400 ms, in %+v", result.Phases)
 	})
 }
+
+func TestATeamBeginsNoRoundAfterItsTime(t *testing.T) {
+	result, errs := runTeam(t, newMemoryStore(lies{}), 3, func() Workload {
+		w := tinyTrain().(*Train)
+		w.RoundsFor = w.Interval / 2
+		return w
+	})
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+	if len(result.Rounds) != 1 {
+		t.Errorf("it ran %d rounds, though the first outlasted the time", len(result.Rounds))
+	}
+}

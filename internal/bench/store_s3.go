@@ -121,6 +121,7 @@ func (s *s3Store) read(ctx context.Context, path string, size int64, part span, 
 	return s3Failed("get", path, inFlight(ctx, max(1, part.pieces(s.partSize)), s.depth, func(ctx context.Context, i int) error {
 		piece := part.piece(i, s.partSize)
 		req := s3client.Request{Method: http.MethodGet, Bucket: bucket, Key: key, Sink: io.NewOffsetWriter(sink, piece.offset)}
+		req.NumbersAttempts = true
 		ranged := piece.length < size
 		if ranged {
 			req.Header = []s3client.Field{s3client.Range(piece.offset, piece.length)}

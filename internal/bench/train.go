@@ -33,6 +33,8 @@ type Train struct {
 	SmallFiles int   `json:"small_files"` // for each writer
 	Rounds     int   `json:"rounds"`
 	Retain     int   `json:"retain"` // how many checkpoints are left after a round
+	// RoundsFor, if not zero, is how long after the first round another may begin.
+	RoundsFor time.Duration `json:"rounds_for_ns"`
 	// Interval is the time of reading alone before each checkpoint.
 	Interval time.Duration `json:"interval_ns"`
 	// Pause is the time between saving and restoring, in which a script can drop caches.
@@ -63,6 +65,7 @@ func (l *Train) check() error {
 		require(l.Writers > 0 && l.Rounds > 0 && l.Retain > 0, "--writers, --rounds and --retain must be at least 1"),
 		require(l.Size >= int64(l.Writers), "--size must be at least a byte for each writer"),
 		require(l.Readers >= 0 && l.SampleRate >= 0 && l.StreamRate >= 0 && l.SmallFiles >= 0, "counts and rates must not be negative"),
+		require(l.RoundsFor >= 0, "--rounds-for must not be negative"),
 		require(!l.Table || l.RelayTime > 0, "--relay-time must be positive"),
 		require(0 <= l.Fill && l.Fill < 1, "--fill must be a share below 1, such as 0.8"))
 }
@@ -110,24 +113,33 @@ func (l *Train) cycle(ctx context.Context, r *run) error {
 	load.start(groupCtx, group)
 	group.Go(func() error {
 		defer load.enter(over)
-		for n := 1; n <= l.Rounds; n++ {
-			if err := l.round(groupCtx, r, load, n); err != nil {
-				return err
-			}
-		}
-		return nil
+		return l.rounds(groupCtx, r, load)
 	})
 	if err := group.Wait(); err != nil {
 		return err
 	}
 	l.summarize(r.result)
 	if l.Settle > 0 && r.team.leads() {
-		live += int64(min(l.Retain, l.Rounds)) * r.result.Rounds[0].Bytes
+		live += int64(min(l.Retain, len(r.result.Rounds))) * r.result.Rounds[0].Bytes
 		if err := l.reportSpace(ctx, r, usedBefore, live); err != nil {
 			return err
 		}
 	}
 	return load.report(ctx)
+}
+
+func (l *Train) rounds(ctx context.Context, r *run, load *readLoad) error {
+	start := time.Now()
+	for n, more := 1, true; more; n++ {
+		if err := l.round(ctx, r, load, n); err != nil {
+			return err
+		}
+		more = n < l.Rounds && (l.RoundsFor == 0 || time.Since(start) < l.RoundsFor)
+		if err := r.team.broadcast(ctx, &more); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // reportSpace sets the space that the run has taken against the bytes of its files.

@@ -3,6 +3,7 @@ package cell
 import (
 	"bytes"
 	"context"
+	"errors"
 
 	"shoal/internal/cluster"
 )
@@ -12,8 +13,9 @@ import (
 //
 // A member that holds only a reservation may be waiting for a first version that is on its
 // way, or a mender may have begun to replace a copy that it lost. Nothing tells the two apart,
-// so Audit finishes that work as any reader would. If it reports no bad copy, then every
-// full member has held the cell.
+// so Audit finishes that work as any reader would. Likewise, nothing tells a member whose crash
+// cut an update short from an old disk that lacks only that one. If Audit reports no bad copy,
+// then every full member has held the cell, and every one that has restarted has caught up.
 func (s *Store) Audit(ctx context.Context, a Addr) (body []byte, bad int, err error) {
 	var found findings
 	_, err = s.retryIn(ctx, a, func(g group) (_ *Page, err error) {
@@ -22,7 +24,9 @@ func (s *Store) Audit(ctx context.Context, a Addr) (body []byte, bad int, err er
 		return nil, err
 	})
 	if err == nil && found.bad == 0 && found.unfinished {
-		_, err = s.Scrub(ctx, a)
+		if _, err = s.Scrub(ctx, a); errors.Is(err, ErrCramped) {
+			return found.body, 1, nil // The copy stays behind, for lack of room.
+		}
 	}
 	return found.body, found.bad, err
 }
@@ -32,7 +36,7 @@ type findings struct {
 	body []byte
 	// bad counts the copies that are certainly damaged or lost.
 	bad int
-	// unfinished is set if a full member has no version, though perhaps through no fault.
+	// unfinished is set if a full member has no version, or one that has restarted is behind, though perhaps through no fault.
 	unfinished bool
 }
 
@@ -65,8 +69,11 @@ func (s *Store) audit(g group) (findings, error) {
 		case r.header.blank() && g.Members[i].State == cluster.Full:
 			empty = append(empty, i)
 		case pieced >= 0: // That version may never have been complete.
-		case g.Members[i].State == cluster.Suspect && !g.Members[i].Recalled && isOld(r, best):
+		case g.Members[i].State != cluster.Suspect || g.Members[i].Recalled:
+		case isOld(r, best):
 			old = append(old, i)
+		case !bytes.Equal(r.image.body(), found.body):
+			found.unfinished = true
 		}
 	}
 	if len(empty)+len(old) == 0 {

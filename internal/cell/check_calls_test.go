@@ -74,6 +74,9 @@ const (
 	trying   verb = 't' // an update that gives up if its edit is called again
 )
 
+// looksUp reports whether v is a read that asks one member first. Such a verb is that member's digit.
+func (v verb) looksUp() bool { return '0' <= v && v <= '9' }
+
 // A call is all that a call starts from.
 type call struct {
 	verb
@@ -92,6 +95,9 @@ type order struct {
 	into  int
 	// These concern the cell's mark, which is kept apart from its page.
 	setsMark, readsMark bool
+	// isRollCall stands for all the answers that confirm a map. fenced is the configuration that the sender had fenced.
+	isRollCall bool
+	fenced     uint8
 }
 
 // A reply is what came of an order. The zero value is none yet.
@@ -128,6 +134,7 @@ type step struct {
 	rotten uint8 // a bit for each drive that the call has reported since its last step
 
 	returned   bool
+	notes      [maxStrays]orderID // that it has sent, and does not wait for
 	err        error
 	value      diary
 	declined   bool
@@ -145,6 +152,8 @@ type machine struct {
 	firsts map[call]stepID
 	nexts  map[transition]stepID
 	hints  *otter.Cache[Addr, *Page]
+	// hasLookups says that the feature is on. Without it, or if skipsFence, nobody fences.
+	hasLookups, skipsFence bool
 }
 
 type transition struct {
@@ -202,6 +211,7 @@ type puppet struct {
 	strays uint64  // Ops that timed out or were resent
 	bid    orderID // the first swap since the last edit
 	stack  [16]uintptr
+	fenced uint8
 }
 
 func (m *machine) replay(c call, past []exchange) stepID {
@@ -211,6 +221,7 @@ func (m *machine) replay(c call, past []exchange) stepID {
 	}
 	store, done := newStore(p, m.hints), make(chan struct{})
 	store.nonce = p.nonce
+	store.notes.isManual = true
 	go func() {
 		defer close(done)
 		p.run(store)
@@ -235,7 +246,7 @@ func (m *machine) replay(c call, past []exchange) stepID {
 		rotten     uint8
 	}
 	var key any = p
-	comparesReads := p.within("condemn") || p.within("confirmUnwritten")
+	comparesReads := p.within("condemn") || p.within("confirmUnwritten") || p.within("askTheRest")
 	if s := &p.at; !s.returned && !comparesReads && !slices.ContainsFunc(s.orders, func(o orderID) bool { return m.order(o).Patches != nil }) {
 		c.hint, c.hintConfig = 0, 0
 		k := memory{c, p.stack, [maxMembers]orderID{}, p.bid, min(p.edits, 2), p.nonce(), s.chart, s.hint, s.hintConfig, s.rotten}
@@ -250,9 +261,10 @@ func (m *machine) replay(c call, past []exchange) stepID {
 		chart      chartID
 		hint       bytesID
 		hintConfig uint32
+		notes      [maxStrays]orderID
 	}
 	if s := &p.at; s.returned && s.err == nil {
-		key = result{c, s.value, s.declined, s.chart, s.hint, s.hintConfig}
+		key = result{c, s.value, s.declined, s.chart, s.hint, s.hintConfig, s.notes}
 	}
 	return stepID(m.steps.number(key, func() *step { return &p.at }))
 }
@@ -265,7 +277,7 @@ func (p *puppet) within(method string) bool {
 func (p *puppet) run(store *Store) {
 	var page *Page
 	switch ctx, s := context.Background(), &p.at; s.verb {
-	case reading:
+	case reading, '0', '1', '2', '3':
 		page, s.err = store.Read(ctx, checked)
 	case settling:
 		page, s.err = store.Settle(ctx, checked)
@@ -273,6 +285,8 @@ func (p *puppet) run(store *Store) {
 		page, s.err = store.scrubOrWriteOff(ctx, checked)
 	default:
 		page, s.err = store.Update(ctx, checked, p.edit)
+		store.sendRested()
+		store.sendRested()
 	}
 	if p.at.returned = true; p.at.err == nil {
 		p.at.value = diaryIn(page.Body())
@@ -315,13 +329,17 @@ func (p *puppet) Do(m *cluster.Map, ops []cluster.Op) {
 	p.at.rotten = 0
 }
 
-func (m *machine) orderID(under *cluster.Map, op cluster.Op) orderID {
-	o := order{Op: fabric.Op{Verb: op.Verb}, drive: uint8(op.Drive), chart: chartID(under.NextSession), into: len(op.Into)}
+func (p *puppet) orderID(under *cluster.Map, op cluster.Op) orderID {
+	m := p.machine
+	o := order{Op: fabric.Op{Verb: op.Verb, Space: op.Space}, drive: uint8(op.Drive), chart: chartID(under.NextSession), into: len(op.Into)}
 	o.readsMark = len(op.Into) == markSize
+	o.isRollCall, o.fenced = op.Drive == rollCallDrive, p.fenced
 	o.Compare.Data = slices.Clone(op.Compare.Data)
-	key := fmt.Append(nil, o.Verb, o.drive, o.chart, o.into, string(o.Compare.Data))
+	key := fmt.Append(nil, o.Verb, o.drive, o.chart, o.into, string(o.Compare.Data), o.Space, o.fenced)
 	for _, patch := range op.Patches {
-		patch.Offset -= op.Offset
+		if patch.Offset -= op.Offset; op.Space == fabric.Scratch {
+			patch.Offset = 0
+		}
 		if isInMark := patch.Offset < 0 || patch.Offset >= Size; isInMark {
 			o.setsMark = len(patch.Data) == markSize && m.chart(o.chart).plan != 0
 			key = fmt.Append(key, " ", o.setsMark)

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"shoal/internal/cluster"
+	"shoal/internal/fabric"
+	"shoal/internal/fabric/versions"
 )
 
 const (
@@ -50,6 +52,14 @@ type disk struct {
 	past  [4]bytesID // the latest earlier pages, while a roll-back may yet come
 	epoch uint8
 	mark  uint8 // only with the real policy
+	driveMemory
+}
+
+// A driveMemory lasts until its drive restarts.
+type driveMemory struct {
+	// remembered is the page whose header the drive was last given, if writes can be lost.
+	remembered bytesID
+	note       bytesID
 }
 
 // A fault is one letter of a scenario's list.
@@ -68,6 +78,7 @@ const (
 	zeroing    fault = 'Z'
 	twinRot    fault = 'T' // rot in the same byte on every drive, so that two copies cannot be pieced together
 	lostWrite  fault = 'L' // a roll-back that nobody is told of
+	amnesia    fault = 'A' // the same, on a drive of a release that does not remember its headers
 	evicting   fault = 'V' // the first session, whose Ops may still land
 	rebuilding fault = 'F' // no fault: a scrub runs alone, and the members are full
 )
@@ -75,7 +86,7 @@ const (
 var faultNames = map[fault]string{
 	restarting: "restart", powerCut: "power cut", rollBack: "roll back", emptying: "empty", replacing: "replace", recalling: "recall",
 	moving: "move", rotting: "rot", garbling: "garble", zeroing: "zero", twinRot: "rot alike",
-	lostWrite: "lose a write", evicting: "evict", rebuilding: "rebuild",
+	lostWrite: "lose a write", amnesia: "lose a write unnoticed", evicting: "evict", rebuilding: "rebuild",
 	silencing: "silence", losing: "lose", returning: "bring back", rebooting: "bring back, restarted", draining: "drain",
 	renewing: "begin an epoch", doubting: "find rot", noSlabs: "take every slab", oneHostFull: "fill a host", hostsFull: "fill every host", relieving: "make room",
 }
@@ -120,11 +131,11 @@ func (k *checker) inflict(w *world, f fault, i, past int) bool {
 		for j := range c.members() {
 			restart(&c.seats[j], cluster.Suspect)
 		}
-	case rollBack, lostWrite:
+	case rollBack, lostWrite, amnesia:
 		if d.past[past] == 0 || !hurt() {
 			return false
 		}
-		if k.write(w, s.drive, d.past[past]); f == lostWrite {
+		if k.write(w, s.drive, d.past[past]); f != rollBack {
 			return true
 		}
 		restart(s, cluster.Suspect)
@@ -215,4 +226,17 @@ func (k *checker) write(w *world, drive uint8, page bytesID) {
 		d.past = [...]bytesID{d.page, d.past[0], d.past[1], d.past[2]}
 	}
 	d.page = page
+}
+
+// shown returns the page that a drive shows, which may differ from the one on its disk.
+func (k *checker) shown(d *disk) bytesID {
+	if d.remembered == 0 || d.remembered == d.page {
+		return d.page
+	}
+	var memory versions.Memory
+	version := fabric.Patch{Data: k.image(d.remembered).header()[:]}
+	memory.Wrote(version, []fabric.Patch{version})
+	page := k.image(d.page).clone()
+	memory.Check(page[:], 0)
+	return k.bytesID(page[:])
 }

@@ -21,6 +21,7 @@ const (
 	sketched  policy = "" // check_faults_test.go does
 	current   policy = "map"
 	forgetful policy = "forgetful" // the same, but each map forgets its absentees
+	unfenced  policy = "unfenced"  // as sketched, but nobody fences a configuration before using it
 )
 
 // These faults need the real policy.
@@ -39,7 +40,9 @@ const (
 )
 
 // isUnseen reports whether the map does not learn of a fault.
-func (f fault) isUnseen() bool { return f == rotting || f == twinRot || f == garbling || f == zeroing }
+func (f fault) isUnseen() bool {
+	return f == rotting || f == twinRot || f == garbling || f == zeroing || f == lostWrite
+}
 
 type planID uint32
 

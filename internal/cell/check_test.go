@@ -76,6 +76,7 @@ var smallScenarios = []string{
 	"quiet:u,s:V,*:0:8",
 	"quiet:u:*,*:0:5",
 	"quiet:u,r:L:0:5",
+	"quiet:u,r:A:0:5",
 	"blank:u:Z,Z:0:5",
 	"blank:u,u:Z:0:3",
 	"blank:u,u:Z,Z:0:1",
@@ -109,6 +110,10 @@ var largeScenarios = []string{
 	"quiet:u,u:RGZ,RGZ:0:3",
 	"quiet:u,r:RGZ,RGZ:0:5",
 	"quiet:u,u:L:0:3",
+	"quiet:u,u:A:0:3",
+	"quiet:u,u:L,L:0:3",
+	"quiet:u,r:L,L:0:5",
+	"quiet:uu:L,L,SP:0:6",
 	"quiet:u,u:S,R,R:0:1",
 	"quiet:u,m,r:G:0:2",
 	"quiet:t,m:G,B,E:0:4:0",
@@ -141,12 +146,12 @@ var largeScenarios = []string{
 }
 
 func TestEveryInterleaving(t *testing.T) {
-	scenarios := smallScenarios
+	scenarios := slices.Concat(smallScenarios, lookupScenarios)
 	switch {
 	case *chosen != "":
 		scenarios = strings.Fields(*chosen)
 	case *deep:
-		scenarios = slices.Concat(scenarios, largeScenarios)
+		scenarios = slices.Concat(scenarios, largeScenarios, largeLookupScenarios)
 	case testtier.Quick():
 		scenarios = scenarios[:1]
 	}
@@ -218,9 +223,14 @@ func TestTheModelFindsTheLossesOfAPolicyWithoutAbsentees(t *testing.T) {
 func newChecker(s scenario) (*checker, world) {
 	k := &checker{machine: newMachine(), scenario: s, landings: map[[2]uint32]landing{}, probed: map[world]bool{}}
 	for i, choices := range s.faults {
-		if strings.ContainsAny(choices, string([]byte{byte(rollBack), byte(lostWrite)})) {
+		if strings.ContainsAny(choices, string([]byte{byte(rollBack), byte(lostWrite), byte(amnesia)})) {
 			k.lastRollBack = uint8(i + 1)
 		}
+		k.drivesRemember = k.drivesRemember || strings.ContainsRune(choices, rune(lostWrite))
+	}
+	k.hasLookups = strings.ContainsAny(strings.Join(s.scripts, ""), "0123")
+	if k.skipsFence = s.policy == unfenced; k.skipsFence {
+		k.policy, s.policy = sketched, sketched
 	}
 	c := chart{epoch: 1, config: 1, seats: [maxMembers]seat{{drive: 0}, {drive: 1}, {drive: 2}}, size: cluster.Copies, used: cluster.Copies}
 	page := new(image)

@@ -37,6 +37,8 @@ type world struct {
 	// strained says that more than two drives have been hurt or away at once. A call may then fail.
 	strained bool
 	wasAway  uint8 // a bit for each drive that has been
+	// fenced is the configuration below which no roll call can end.
+	fenced uint8
 }
 
 // stray drops the order if there are too many, as the network might have.
@@ -64,10 +66,12 @@ type checker struct {
 	scenario
 	blank        bytesID
 	lastRollBack uint8
-	firstCounter uint64
-	landings     map[[2]uint32]landing
-	probed       map[world]bool
-	replanned    map[replanning]replanned
+	// drivesRemember their headers only where writes can be lost. Elsewhere zeros stay zeros, as they do after a restart.
+	drivesRemember bool
+	firstCounter   uint64
+	landings       map[[2]uint32]landing
+	probed         map[world]bool
+	replanned      map[replanning]replanned
 
 	violation string
 	story     *strings.Builder // if the moves are being told
@@ -146,7 +150,7 @@ func (k *checker) moves(w *world, moves []move) []move {
 				members = 1
 			case returning, rebooting:
 				members = maxDrives
-			case rollBack, lostWrite:
+			case rollBack, lostWrite, amnesia:
 				pasts = len(disk{}.past)
 			}
 			for i := range int(members) * pasts {
@@ -181,7 +185,13 @@ func (k *checker) apply(w *world, m move) bool {
 		for i := range w.actors {
 			w.actors[i].calm = false
 		}
+		before := k.chart(w.chart).incarnations
 		ok := k.inflict(w, m.fault, int(m.who), int(m.which))
+		for id, now := range k.chart(w.chart).incarnations {
+			if now != before[id] {
+				w.disks[id].driveMemory = driveMemory{}
+			}
+		}
 		if k.policy != sketched {
 			ok = ok && k.isWithinBudget(w)
 		}
@@ -245,6 +255,9 @@ func (k *checker) advance(w *world, m move) {
 	}
 	a.step, a.replies = k.next(a.step, e), [maxMembers]reply{}
 	if s = k.step(a.step); s.returned {
+		for _, note := range s.notes {
+			w.stray(note)
+		}
 		if k.judge(w, s, a.floor); a.calm {
 			k.fill(w)
 		}
@@ -260,7 +273,7 @@ func (k *checker) judge(w *world, s *step, floor diary) {
 	if w.strained && errors.Is(s.err, ErrDamaged) || errors.Is(s.err, ErrCramped) && s.verb == scouring {
 		return
 	}
-	if errors.Is(s.err, ErrFull) && k.origin == unwritten && s.verb != reading {
+	if errors.Is(s.err, ErrFull) && k.origin == unwritten && s.verb != reading && !s.verb.looksUp() {
 		return // a first write may be refused for room
 	}
 	if s.declined {
@@ -298,7 +311,13 @@ type landing struct {
 // land is a drive.
 func (k *checker) land(w *world, id orderID) (seen bytesID, _ outcome) {
 	o := k.order(id)
+	if w.fenced = max(w.fenced, o.fenced); o.isRollCall {
+		return 0, k.callRoll(w, o)
+	}
 	d, guard := &w.disks[o.drive], k.chart(o.chart)
+	if o.Space == fabric.Scratch && guard.incarnations[o.drive] == k.chart(w.chart).incarnations[o.drive] {
+		return k.useNote(d, o), applied
+	}
 	if guard.epoch < d.epoch || guard.incarnations[o.drive] != k.chart(w.chart).incarnations[o.drive] {
 		return 0, refused
 	}
@@ -309,11 +328,12 @@ func (k *checker) land(w *world, id orderID) (seen bytesID, _ outcome) {
 		d.epoch = guard.epoch
 		return k.bytesID([]byte{d.mark, 0, 0, 0}), applied
 	}
-	key := [2]uint32{uint32(id), uint32(d.page)}
+	shown := k.shown(d)
+	key := [2]uint32{uint32(id), uint32(shown)}
 	l, known := k.landings[key]
 	if !known {
-		l = landing{page: d.page, outcome: applied}
-		switch page := k.image(d.page).clone(); {
+		l = landing{page: shown, outcome: applied}
+		switch page := k.image(shown).clone(); {
 		case o.Verb == fabric.Read:
 			l.seen = k.bytesID(page[:o.into])
 		case !bytes.HasPrefix(page[:], o.Compare.Data):
@@ -327,15 +347,20 @@ func (k *checker) land(w *world, id orderID) (seen bytesID, _ outcome) {
 		k.landings[key] = l
 	}
 	d.epoch = guard.epoch
-	if writes := o.Patches != nil && l.outcome == applied; writes && k.policy != sketched {
-		if d.page == k.blank && k.chart(w.chart).hardware.full&(1<<o.drive) != 0 {
+	if writes := o.Patches != nil && l.outcome == applied; !writes {
+		return l.seen, l.outcome
+	}
+	if k.policy != sketched {
+		if d.page == k.blank && d.remembered == 0 && k.chart(w.chart).hardware.full&(1<<o.drive) != 0 {
 			return 0, noSpace
 		}
 		if o.setsMark {
 			d.mark = guard.epoch
 		}
 	}
-	k.write(w, o.drive, l.page)
+	if k.write(w, o.drive, l.page); k.drivesRemember {
+		d.remembered = l.page
+	}
 	return l.seen, l.outcome
 }
 
@@ -369,7 +394,7 @@ func (k *checker) probe(w *world) {
 	}
 	left := world{chart: w.chart, shown: w.shown, denied: w.denied, faults: k.lastRollBack}
 	for _, s := range k.chart(w.chart).members() {
-		left.disks[s.drive].page = w.disks[s.drive].page
+		left.disks[s.drive].page = k.shown(&w.disks[s.drive])
 	}
 	if k.probed[left] && k.story == nil {
 		return
@@ -398,6 +423,12 @@ func describeVersion(h []byte) string {
 
 func (k *checker) describe(id orderID) string {
 	o := k.order(id)
+	if o.isRollCall {
+		return "roll call"
+	}
+	if o.Space == fabric.Scratch {
+		return fmt.Sprintf("%s of the note on drive %d", [...]string{"read", "write"}[o.Verb], o.drive)
+	}
 	if o.readsMark {
 		return fmt.Sprintf("read of the mark on drive %d", o.drive)
 	}

@@ -12,6 +12,7 @@ import (
 	"shoal/internal/cell"
 	"shoal/internal/cluster"
 	"shoal/internal/fabric"
+	"shoal/internal/fabric/sim"
 )
 
 func (m member) page() []byte { return m.Peek(fabric.Fast, m.offset, cell.Size) }
@@ -149,7 +150,7 @@ func TestOfRivalsTheOneWithMostMembersWins(t *testing.T) {
 }
 
 func TestAReaderPassesOnlyOneMemberThatIsAhead(t *testing.T) {
-	play(t, func(s *scene) {
+	playOnThreeCopies(t, func(s *scene) {
 		for behind := range s.members {
 			old := s.members[behind].page()
 			s.settle(s.b) // so that b has the old page to hand
@@ -184,7 +185,7 @@ func TestAReaderPassesOnlyTheVeryNextVersion(t *testing.T) {
 }
 
 func TestAReaderPassesNothingIfTheOthersDisagree(t *testing.T) {
-	play(t, func(s *scene) {
+	playOnThreeCopies(t, func(s *scene) {
 		_, one, two := s.rivals()
 		for range 2 { // sessions differ in whom they ask for the page
 			s.hold(one, one, one)
@@ -286,5 +287,18 @@ func TestACellIsNotCondemnedOnOneSurvey(t *testing.T) {
 		_, err := f.Scrub(s.Context(), s.addr)
 		s.Must(err)
 		s.expect(f, 1, 2)
+	})
+}
+
+func TestAStaleWriterCannotUndoAnUpdateThatTwoDrivesHaveLost(t *testing.T) {
+	play(t, func(s *scene) {
+		s.expect(s.b)
+		before := []sim.Snapshot{s.members[0].Snapshot(), s.members[1].Snapshot()}
+		s.add(s.a, 1)
+		for i, old := range before {
+			s.members[i].LoseWrites(old, s.members[i].offset, cell.Size)
+		}
+		s.add(s.b, 2)
+		s.expect(join(s.World), 1, 2)
 	})
 }

@@ -7,6 +7,8 @@ import (
 
 var (
 	readsTotal        = counter("reads_total", "Reads of a cell, each shared by any number of requests.")
+	oneCopyTotal      = counter("one_copy_reads_total", "Reads that took the word of one copy.")
+	notesTotal        = counter("notes_total", "Versions that their members were told are complete.")
 	editsTotal        = counter("edits_total", "Edits submitted. Concurrent ones share a swap.")
 	swapsTotal        = counter("swaps_total", "Compare-and-swaps of a cell begun.")
 	conflictsTotal    = counter("conflicts_total", "Swaps lost to another front-end.")

@@ -21,11 +21,11 @@ import (
 // A header of zeros is a page that was never written. One whose config
 // is 0 is a reservation, and vouches for no bytes either: see reserve.go.
 const (
-	Size     = 8192
+	Size     = fabric.PageSize
 	BodySize = Size - bodyStart
 
 	formatVersion = 2
-	headerSize    = 24
+	headerSize    = fabric.VersionSize
 	receiptsStart = 32
 	bodyStart     = 768
 )

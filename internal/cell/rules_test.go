@@ -54,9 +54,20 @@ type member struct {
 	offset    int64 // of the cell
 }
 
+// play runs a script twice: with lookups, and with reads that ask every member.
 func play(t *testing.T, script func(*scene)) {
+	playOnThreeCopies(t, script)
+	playOn(t, clustertest.Options{}, script)
+}
+
+// playOnThreeCopies is for a script in which a drive loses a write and does not notice, as one of an earlier release may.
+func playOnThreeCopies(t *testing.T, script func(*scene)) {
 	t.Parallel()
-	stack.Run(t, clustertest.Options{}, func(w *stack.World) {
+	playOn(t, clustertest.Options{Without: []cluster.Feature{cluster.OneCopy}}, script)
+}
+
+func playOn(t *testing.T, o clustertest.Options, script func(*scene)) {
+	stack.Run(t, o, func(w *stack.World) {
 		s := &scene{World: w, a: join(w), b: join(w)}
 		s.addr = s.a.claim()
 		m, err := s.a.session.Refresh(w.Context()) // or b's epoch would stop a, before any rule could
@@ -391,7 +402,7 @@ func (m *meddler) Dial(servers []string) fabric.Link { return meddledLink{m.Fabr
 
 func (l meddledLink) Start(op *fabric.Op, done *sync.WaitGroup) {
 	meddle := l.meddle.Load()
-	if meddle == nil || op.Urgent {
+	if meddle == nil || op.Urgent || op.Space == fabric.Scratch {
 		l.Link.Start(op, done)
 		return
 	}

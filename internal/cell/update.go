@@ -125,7 +125,9 @@ func (s *Store) swap(g group, base, next *image, vanguard int) (page *Page, riva
 	switch try := s.trySwap(g, base, next, vanguard); {
 	case try.err == nil:
 		g.swaps = s.swapsOf(g.addr).Add(1)
-		return s.remember(g, next, nil), nil, nil
+		page = s.remember(g, next, nil)
+		s.noteWrite(g.addr, page)
+		return page, nil, nil
 	case try.doubtful:
 		if page, err = s.decide(g.addr, next.header().counter()); err == nil {
 			g.swaps = s.swapsOf(g.addr).Add(1)

@@ -12,7 +12,6 @@ package cluster
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -114,21 +113,23 @@ type trips struct {
 
 // offer times op if it is a small read, and a sample is due.
 func (t *tripTimer) offer(op *fabric.Op, uptime time.Duration) {
-	due := t.due.Load()
-	if int64(uptime) < due || op.OnEnd != nil {
-		return
-	}
 	isSmallRead := op.Space == fabric.Fast && len(op.Patches) == 0 && len(op.Into) <= maxTimedRead
-	if !isSmallRead || !t.due.CompareAndSwap(due, int64(uptime+sampleGap)) {
+	if op.OnEnd != nil || !isSmallRead || !t.takeTurn(uptime) {
 		return
 	}
 	sent := time.Now()
 	op.OnEnd = func() {
 		op.OnEnd = nil // Its owner may send it again.
-		if op.Err == nil || errors.Is(op.Err, fabric.ErrMismatch) {
+		if fabric.IsAnswer(op.Err) {
 			t.addSample(time.Since(sent))
 		}
 	}
+}
+
+// takeTurn reports whether a sample is due, which the caller must then take.
+func (t *tripTimer) takeTurn(uptime time.Duration) bool {
+	due := t.due.Load()
+	return int64(uptime) >= due && t.due.CompareAndSwap(due, int64(uptime+sampleGap))
 }
 
 func (t *tripTimer) addSample(took time.Duration) {

@@ -37,6 +37,26 @@ const HungDrives Feature = "hung-drives"
 // newFeatures says when it is off. See journal/design/columns.md, which has what it gains.
 const Columns Feature = "columns"
 
+// SnapshotMarkers has every marker of an S3 listing name its snapshot. An earlier build would take that for a part of the key.
+// newFeatures says when it is off. See journal/bugs/pub1-missing-snapshot-lists-as-empty.md.
+const SnapshotMarkers Feature = "snapshot-markers"
+
+// OneCopy lets a lookup read one copy of a page, the quickest, in place of all three. Every session must then keep the rule in fence.go.
+// newFeatures says when it is off. See journal/design/one-copy-lookups.md, which has what it gains.
+const OneCopy Feature = "one-copy"
+
+// ChangeMarks has writers mark where they change a project that has snapshots, so that a diff reads only those places.
+// newFeatures says when it is off. See journal/design/change-marks.md, which has what it gains.
+const ChangeMarks Feature = "change-marks"
+
+// WorkLists has sessions record where they leave garbage, which then goes within minutes in a namespace of any size.
+// newFeatures says when it is off. See journal/design/work-list.md.
+const WorkLists Feature = "work-lists"
+
+// Jobs lets the front-ends share the work on a whole tree. Without it, each such job runs on one machine.
+// newFeatures says when it is off. See journal/design/jobs.md, which has what it gains.
+const Jobs Feature = "jobs"
+
 // newFeatures lists those that this build can do without, the oldest first. Add each at the end.
 //
 // An upgraded cluster has them off, so that its nodes can go back to the last release. Each one's comment
@@ -47,6 +67,11 @@ var newFeatures = []Feature{
 	SnapshotAncestors,
 	HungDrives,
 	Columns,
+	SnapshotMarkers,
+	OneCopy,
+	ChangeMarks,
+	WorkLists,
+	Jobs,
 }
 
 // knownFeatures only grows, so its length is all that a session need tell the others.
@@ -123,6 +148,9 @@ func enable(features []Feature, remedy string) Change {
 		}
 		if slices.Contains(missing, LateResends) {
 			d.LateResendsFrom = s.Now().UTC()
+		}
+		if slices.Contains(missing, OneCopy) {
+			d.Fenced = d.Epoch
 		}
 		d.Features = slices.Concat(d.Features, missing)
 		return nil

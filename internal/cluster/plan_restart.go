@@ -127,8 +127,8 @@ func (t *writeTally) count(ops []Op) {
 	}
 	var bytes int64
 	for i := range ops {
-		if patches := ops[i].Patches; len(patches) > 0 {
-			bytes += max(int64(patches[0].DataLength()), minWriteWeight)
+		if ops[i].WritesDurably() {
+			bytes += max(int64(ops[i].Patches[0].DataLength()), minWriteWeight)
 		}
 	}
 	if bytes == 0 {

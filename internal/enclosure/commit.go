@@ -126,6 +126,9 @@ func (d *drive) commit(group []entry, size int64) {
 	d.epoch.Store(epoch)
 	var outboxes []*outbox
 	for _, e := range group {
+		if e.writes() {
+			d.versions.Wrote(e.request.Compare, e.request.Patches)
+		}
 		if r := e.request; r != nil {
 			if o := r.reply(r.outcome); !slices.Contains(outboxes, o) {
 				outboxes = append(outboxes, o)

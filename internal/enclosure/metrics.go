@@ -35,7 +35,7 @@ func observeSince(o prometheus.Observer, start time.Time) { o.Observe(time.Since
 
 // traffic counts a drive's requests, by space. It is kept under the drive's lock,
 // which they take anyway, and becomes metrics only when somebody asks.
-type traffic [2]struct {
+type traffic [len(spaceNames)]struct {
 	ops           [len(verbNames)]uint64
 	read, written uint64
 }
@@ -51,7 +51,7 @@ func (t *traffic) count(r *request) {
 
 var (
 	verbNames    = [...]string{fabric.Read: "read", fabric.Write: "write", fabric.CAS: "cas"}
-	spaceNames   = [...]string{fabric.Fast: "fast", fabric.Bulk: "bulk"}
+	spaceNames   = [...]string{fabric.Fast: "fast", fabric.Bulk: "bulk", fabric.Scratch: "scratch"}
 	backlogNames = [...]string{urgentBacklog: "urgent", fastBacklog: "fast", bulkReadBacklog: "bulk_read", bulkWriteBacklog: "bulk_write"}
 
 	upMetric      = driveMetric("drive_up", "1 while the drive serves, 0 while it is lost.")

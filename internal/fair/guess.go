@@ -5,6 +5,7 @@ import "shoal/internal/project"
 // Clues tell which project a request is likely to work in. That is known for sure only
 // once it has been served, and a read to find out would cost as much as a small request.
 // After a wrong guess the request has waited in another job's queue, but its own job pays.
+// Only one that a limit would hold back on a guess is worth the read: see Ticket.IsHeldOnAGuess.
 //
 // Each clue is a hash.
 type Clues struct {
@@ -20,13 +21,14 @@ type guesses [1 << 14]struct {
 	project project.ID
 }
 
-func (g *guesses) guess(c Clues) project.ID {
-	for _, clue := range [...]uint64{c.Object, c.Habit} {
+// guess also reports whether it has gone by the object, which is seldom wrong.
+func (g *guesses) guess(c Clues) (_ project.ID, isByObject bool) {
+	for i, clue := range [...]uint64{c.Object, c.Habit} {
 		if known := g[clue%uint64(len(g))]; known.clue == clue {
-			return known.project
+			return known.project, i == 0
 		}
 	}
-	return 0
+	return 0, false
 }
 
 func (g *guesses) learn(c Clues, in project.ID) {

@@ -5,6 +5,7 @@ import (
 	"container/list"
 	"time"
 
+	"shoal/internal/flow"
 	"shoal/internal/project"
 )
 
@@ -63,6 +64,8 @@ type job struct {
 	// runs until its limits let it go on.
 	isContender bool
 	limitTimer  *time.Timer
+	// heldAt is when its limits were last found to keep a ticket waiting.
+	heldAt time.Time
 
 	bytes, operations allowance
 }
@@ -83,6 +86,21 @@ func (j *job) charge(w Work, sign float64) {
 // heldFor returns how long the job's limits will keep its next request waiting.
 func (j *job) heldFor(frontends int, now time.Time) time.Duration {
 	return max(j.bytes.timeInDebt(frontends, now), j.operations.timeInDebt(frontends, now))
+}
+
+// A limit binds while it has lately held a request back. One of under lowBandwidth on this front-end always
+// counts as binding, since a crowd of long transfers can take their memory before the first of them is held.
+const (
+	heldLately   = 2 * project.RefreshPeriod
+	lowBandwidth = 128 << 20
+)
+
+func (j *job) limit(frontends int, now time.Time) flow.Limit {
+	if !j.share.HasLimit() {
+		return flow.Limit{}
+	}
+	isLow := j.bytes.limit != 0 && j.bytes.perSecond(frontends) < lowBandwidth
+	return flow.Limit{Project: uint64(j.id.project), IsBinding: isLow || now.Sub(j.heldAt) < heldLately}
 }
 
 func (j *job) isIdle() bool { return j.inProgress == 0 && j.waiting.Len() == 0 }

@@ -61,12 +61,16 @@ func (a *allowance) spend(amount float64) {
 	a.spent += amount
 }
 
+func (a *allowance) perSecond(frontends int) float64 {
+	return a.limit * cmp.Or(a.part, 1/float64(frontends))
+}
+
 // timeInDebt brings the balance up to date, and returns for how long it will stay negative.
 func (a *allowance) timeInDebt(frontends int, now time.Time) time.Duration {
 	if a.limit == 0 {
 		return 0
 	}
-	perSecond := a.limit * cmp.Or(a.part, 1/float64(frontends))
+	perSecond := a.perSecond(frontends)
 	if elapsed := now.Sub(a.asOf); elapsed > 0 {
 		a.asOf = now
 		earned := perSecond * elapsed.Seconds()

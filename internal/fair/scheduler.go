@@ -118,6 +118,7 @@ func (s *Scheduler) contend(j *job, now time.Time) {
 		heap.Push(&s.contenders, contender{j, j.served})
 		return
 	}
+	j.heldAt = now
 	wait = min(wait, project.RefreshPeriod) // The limit may be raised.
 	if j.limitTimer == nil {
 		j.limitTimer = time.AfterFunc(wait, func() { s.reconsider(j) })

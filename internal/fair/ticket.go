@@ -3,8 +3,10 @@ package fair
 import (
 	"container/list"
 	"context"
+	"sync/atomic"
 	"time"
 
+	"shoal/internal/flow"
 	"shoal/internal/project"
 )
 
@@ -21,6 +23,11 @@ type Ticket struct {
 	scheduler *Scheduler
 	request   Request
 	jobName   string
+	// guessed is the project that it was first taken for, and limit is what that had then.
+	guessed        project.ID
+	limit          flow.Limit
+	isHeldOnAGuess bool
+	wasMisguessed  atomic.Bool
 
 	// The scheduler's mutex guards the rest.
 	job      *job // nil once it has ended
@@ -40,8 +47,11 @@ func (s *Scheduler) Queue(r Request) *Ticket {
 	now := time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.enqueue(t, s.guesses.guess(r.Clues), now)
-	t.jobName = t.job.name
+	guessed, isByObject := s.guesses.guess(r.Clues)
+	s.enqueue(t, guessed, now)
+	t.guessed = guessed
+	t.isHeldOnAGuess = !isByObject && t.place != nil && t.job.share.HasLimit() && now.Sub(t.job.heldAt) < heldLately
+	t.jobName, t.limit = t.job.name, t.job.limit(s.frontends, now)
 	return t
 }
 
@@ -51,6 +61,59 @@ func (t *Ticket) Job() string {
 		return ""
 	}
 	return t.jobName
+}
+
+// Limit says how the request's memory must be counted. in is its project, or 0 while that is unknown.
+func (t *Ticket) Limit(in project.ID) flow.Limit {
+	if t == nil || (in == 0 && t.wasMisguessed.Load()) {
+		return flow.Limit{}
+	}
+	if in == 0 || in == t.guessed {
+		return t.limit
+	}
+	s, now := t.scheduler, time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.find(jobID{project: in}, now).limit(s.frontends, now)
+}
+
+// IsHeldOnAGuess reports whether the request waits for the limit of a project that may not be its own.
+// The caller should then call CheckGuess.
+func (t *Ticket) IsHeldOnAGuess() bool { return t != nil && t.isHeldOnAGuess }
+
+// CheckGuess calls find in the background, and moves the request to the queue of the project that it returns.
+// The limit paces these reads too, since a client has only so many requests waiting.
+func (t *Ticket) CheckGuess(find func(context.Context) (project.ID, error)) {
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), jobMemory)
+		defer cancel()
+		in, err := find(ctx)
+		if err != nil || in == t.guessed {
+			return
+		}
+		t.change(func(s *Scheduler, now time.Time) {
+			if t.place == nil {
+				return
+			}
+			t.wasMisguessed.Store(true)
+			t.job.waiting.Remove(t.place)
+			t.job = s.find(jobOf(in, t.request.Owner), now)
+			t.place = t.job.waiting.PushBack(t)
+			s.noteArrival(t.job, now)
+			s.contend(t.job, now)
+		})
+	}()
+}
+
+// IsHolding reports whether a project's limit has lately kept a request waiting here.
+func (s *Scheduler) IsHolding(in project.ID) bool {
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	j := s.jobs[jobID{project: in}]
+	return j != nil && time.Since(j.heldAt) < heldLately
 }
 
 // Wait returns once the request may go on. It fails only if ctx ends.

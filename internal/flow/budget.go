@@ -64,8 +64,8 @@ const (
 	// The oldest still gets one turn in oldestOneIn, so that it cannot starve.
 	oldestOneIn = 8
 
-	// One client may fill all but one part in sparedOneIn of a share. So the others
-	// find room at once, even if it holds all that it can and then stalls.
+	// A client must leave free one part in sparedOneIn of what the others have left of a share. So
+	// a newcomer finds room at once, even if a few clients hold all that they can and then stall.
 	sparedOneIn = 8
 
 	// A holder is stalled once it has been found waiting for its client at more
@@ -94,7 +94,9 @@ type Budget struct {
 	used    int64
 	shares  [shareCount]share
 	clients map[string]*client
-	holders map[*Holder]struct{}
+	// projects has each that has drawn on the budget while it had a limit.
+	projects map[uint64]*client
+	holders  map[*Holder]struct{}
 	// turn is the share that is served next. If exhausted is set, its next request
 	// lacks only room in the budget as a whole, and no other may pass it.
 	turn      Share
@@ -105,10 +107,11 @@ type Budget struct {
 type share struct {
 	limit, clientLimit int64
 	used               int64
+	usedAtLimits       int64     // the part of used whose accounts have a binding limit
 	waiting            list.List // of *queue that are not empty, in the order of their turns
 }
 
-// A client is whoever the budget is fair to: an address, or an access key.
+// A client is whoever the budget is fair to: an address, an access key, or a project that has a limit.
 type client struct {
 	name    string
 	holders int
@@ -124,7 +127,7 @@ type queue struct {
 }
 
 type waiter struct {
-	holder  *Holder
+	account Account
 	bytes   int64
 	since   time.Time
 	granted chan struct{}
@@ -132,7 +135,7 @@ type waiter struct {
 
 // NewBudget returns a budget of the given size.
 func NewBudget(bytes int64) *Budget {
-	b := &Budget{limit: bytes, clients: map[string]*client{}, holders: map[*Holder]struct{}{}}
+	b := &Budget{limit: bytes, clients: map[string]*client{}, projects: map[uint64]*client{}, holders: map[*Holder]struct{}{}}
 	for i := range b.shares {
 		s := &b.shares[i]
 		s.limit = bytes / budgetParts * shareRules[i].parts
@@ -191,6 +194,8 @@ func (a Allowance) Release(bytes int64) {
 
 // A Holder is one connection's part in a budget.
 type Holder struct {
+	// Account is that of its requests which work in no project with a limit.
+	Account
 	// Receiving and Sending tell the budget when the holder waits for its client.
 	Receiving, Sending Transfer
 	// Departed, if not nil, reports whether the client has left. Nobody reads from a
@@ -208,6 +213,7 @@ type Holder struct {
 // called, and must make it release its memory. The caller must call Leave.
 func (b *Budget) Join(clientName string, drop func(cause error)) *Holder {
 	h := &Holder{budget: b, drop: drop}
+	h.Account = Account{holder: h}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	h.client = b.clients[clientName]
@@ -233,18 +239,18 @@ func (h *Holder) Leave() {
 }
 
 // Acquire waits for memory. It fails only if ctx ends or the client departs.
-func (h *Holder) Acquire(ctx context.Context, from Share, bytes int64) error {
-	b := h.budget
+func (a Account) Acquire(ctx context.Context, from Share, bytes int64) error {
+	b := a.holder.budget
 	s := &b.shares[from]
-	q := &h.client.queues[from]
 	bytes = min(bytes, s.clientLimit)
 
 	b.mu.Lock()
-	if h.tryCharge(from, bytes) {
+	if a.tryCharge(from, bytes) {
 		b.mu.Unlock()
 		return nil
 	}
-	w := &waiter{holder: h, bytes: bytes, since: time.Now(), granted: make(chan struct{})}
+	q := a.queue(from)
+	w := &waiter{account: a, bytes: bytes, since: time.Now(), granted: make(chan struct{})}
 	place := q.waiters.PushBack(w)
 	if q.place == nil {
 		q.place = s.waiting.PushBack(q)
@@ -269,7 +275,7 @@ func (h *Holder) Acquire(ctx context.Context, from Share, bytes int64) error {
 	defer b.mu.Unlock()
 	select {
 	case <-w.granted:
-		h.charge(from, -bytes)
+		a.charge(from, -bytes)
 	default:
 		s.remove(q, place)
 	}
@@ -278,26 +284,26 @@ func (h *Holder) Acquire(ctx context.Context, from Share, bytes int64) error {
 }
 
 // TryAcquire takes memory only if that needs no wait.
-func (h *Holder) TryAcquire(from Share, bytes int64) bool {
-	h.budget.mu.Lock()
-	defer h.budget.mu.Unlock()
-	return h.tryCharge(from, min(bytes, h.budget.shares[from].clientLimit))
+func (a Account) TryAcquire(from Share, bytes int64) bool {
+	a.holder.budget.mu.Lock()
+	defer a.holder.budget.mu.Unlock()
+	return a.tryCharge(from, min(bytes, a.holder.budget.shares[from].clientLimit))
 }
 
-func (h *Holder) tryCharge(from Share, bytes int64) bool {
-	b := h.budget
+func (a Account) tryCharge(from Share, bytes int64) bool {
+	b := a.holder.budget
 	s := &b.shares[from]
-	hasRoom := h.client.queues[from].used+bytes <= s.clientLimit && s.used+bytes <= s.limit && b.used+bytes <= b.limit
+	hasRoom := a.mayHold(s, a.queue(from), bytes) && s.used+bytes <= s.limit && b.used+bytes <= b.limit
 	if !hasRoom || s.waiting.Len() > 0 || b.exhausted {
 		return false
 	}
-	h.charge(from, bytes)
+	a.charge(from, bytes)
 	return true
 }
 
 func (w *waiter) wait(ctx context.Context) error {
 	var checks <-chan time.Time
-	if w.holder.Departed != nil {
+	if w.account.holder.Departed != nil {
 		checks = time.Tick(departureCheck)
 	}
 	for {
@@ -307,7 +313,7 @@ func (w *waiter) wait(ctx context.Context) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-checks:
-			if w.holder.Departed() {
+			if w.account.holder.Departed() {
 				return ErrDeparted
 			}
 		}
@@ -315,19 +321,22 @@ func (w *waiter) wait(ctx context.Context) error {
 }
 
 // Release gives back memory. What exceeded ClientLimit must be given back in one piece.
-func (h *Holder) Release(to Share, bytes int64) {
-	b := h.budget
+func (a Account) Release(to Share, bytes int64) {
+	b := a.holder.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	h.charge(to, -min(bytes, b.shares[to].clientLimit))
+	a.charge(to, -min(bytes, b.shares[to].clientLimit))
 	b.grantAll()
 }
 
-func (h *Holder) charge(s Share, bytes int64) {
-	h.held[s] += bytes
-	h.client.queues[s].used += bytes
-	h.budget.shares[s].used += bytes
-	h.budget.used += bytes
+func (a Account) charge(s Share, bytes int64) {
+	a.holder.held[s] += bytes
+	a.queue(s).used += bytes
+	if a.limit.IsBinding {
+		a.holder.budget.shares[s].usedAtLimits += bytes
+	}
+	a.holder.budget.shares[s].used += bytes
+	a.holder.budget.used += bytes
 }
 
 // grantAll goes round the shares until none can admit another request.
@@ -352,7 +361,7 @@ func (b *Budget) grantAll() {
 		}
 		s.waiting.MoveToBack(q.place)
 		s.remove(q, place)
-		w.holder.charge(b.turn, w.bytes)
+		w.account.charge(b.turn, w.bytes)
 		close(w.granted)
 		idle = 0
 	}
@@ -366,11 +375,11 @@ func (s *share) next(newestFirst bool) (*queue, *list.Element) {
 		if newestFirst && q.passedOver+1 < oldestOneIn && time.Since(place.Value.(*waiter).since) >= longWait {
 			place = q.waiters.Back()
 		}
-		bytes := place.Value.(*waiter).bytes
-		if q.used+bytes > s.clientLimit {
+		w := place.Value.(*waiter)
+		if !w.account.mayHold(s, q, w.bytes) {
 			continue // this client waits for itself, and must not hold up the others
 		}
-		if s.used+bytes > s.limit {
+		if s.used+w.bytes > s.limit {
 			break
 		}
 		return q, place

@@ -160,3 +160,44 @@ func TestOneClientLeavesRoomForAnothersLargestDocument(t *testing.T) {
 		t.Errorf("one client holds %d MiB, and keeps out another", b.Used()>>20)
 	}
 }
+
+func TestTwoClientsLeaveRoomInAShareForAThird(t *testing.T) {
+	withBudget(t, func(t *testing.T, b *Budget) {
+		for _, name := range []string{"first", "second"} {
+			h := b.Join(name, func(error) {})
+			defer h.Leave()
+			for h.TryAcquire(Downloads, 1) {
+				defer h.Release(Downloads, 1)
+			}
+		}
+		third := b.Join("third", func(error) {})
+		defer third.Leave()
+		if !third.TryAcquire(Downloads, 1) {
+			t.Fatal("two clients have left no room")
+		}
+		third.Release(Downloads, 1)
+	})
+}
+
+func TestProjectsAtTheirLimitsLeaveRoomForOthers(t *testing.T) {
+	b := NewBudget(DefaultBudget)
+	fill := func(name string, l Limit) (held int64) {
+		for host := range 20 {
+			account := b.Join(fmt.Sprint(name, host), nil).Under(l)
+			for account.TryAcquire(Downloads, 64<<10) {
+				held += 64 << 10
+			}
+		}
+		return held
+	}
+	whole := b.shares[Downloads].limit
+	for i := range 6 {
+		held, want := fill("limited", Limit{uint64(i + 1), true}), whole*3/8>>i
+		if held > want*11/10 || held < want*9/10 {
+			t.Errorf("project %d holds %d bytes, want about %d", i, held, want)
+		}
+	}
+	if held := fill("free", Limit{}); held < whole/4 {
+		t.Errorf("the others get %d bytes of %d", held, whole)
+	}
+}

@@ -54,7 +54,10 @@ func Open(ctx context.Context, f fabric.Fabric, o cluster.Options, hintBytes int
 }
 
 // Close ends the session.
-func (s *Stack) Close() { s.Session.Close() }
+func (s *Stack) Close() {
+	s.FS.Close()
+	s.Session.Close()
+}
 
 // Layers returns the parts that an operator's tools need.
 func (s *Stack) Layers() admin.Layers {

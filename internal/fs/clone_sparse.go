@@ -33,23 +33,24 @@ func (c *cloning) copySparse(source *schema.Inode, meta []byte, to schema.NameIn
 		return 0, err
 	}
 	defer d.Discard()
-	if err := c.name(d, source, meta, to); err != nil {
+	made, err := c.name(d, source, meta, to)
+	if err != nil {
 		return 0, err
 	}
-	if _, err := c.f.SetAttr(c.ctx, Caller{}, d.ino, Change{Size: &source.Size}); err != nil {
+	if _, err := c.f.SetAttr(c.ctx, Caller{}, made, Change{Size: &source.Size}); err != nil {
 		return 0, err
 	}
-	holes, err := c.copyExtents(source, d.ino)
+	holes, err := c.copyExtents(source, made)
 	if err != nil {
 		return 0, err
 	}
 	shown := source.AttrAt(c.snapshot.Created)
-	filled, err := c.f.SetAttr(c.ctx, Caller{}, d.ino, Change{Atime: &shown.Atime, Mtime: &shown.Mtime})
+	filled, err := c.f.SetAttr(c.ctx, Caller{}, made, Change{Atime: &shown.Atime, Mtime: &shown.Mtime})
 	if err != nil || len(source.Tag) == 0 {
-		return d.ino, err
+		return made, err
 	}
 	// The writes have dropped the tag, without which S3 shows no metadata. The holes tell fsck that no chunk is lost.
-	return d.ino, c.f.rewriteInode(c.ctx, d.ino, func(n *schema.Inode) error {
+	return made, c.f.rewriteInode(c.ctx, made, func(n *schema.Inode) error {
 		if n.IsBusyFile() || n.Ctime != filled.After.Ctime {
 			return ErrChanged
 		}

@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
-	"sync/atomic"
+	"strings"
 
+	"shoal/internal/codec"
 	"shoal/internal/fs/schema"
-	"shoal/internal/parallel"
+	"shoal/internal/job"
 	"shoal/internal/txn"
 )
 
@@ -109,13 +109,9 @@ func (f *FS) clone(ctx context.Context, source Located, dir Ino, name string, re
 	if err := afterCut(); err != nil {
 		return Cloned{}, err
 	}
-	c := &cloning{f: f, ctx: ctx, snapshot: s}
 	// It is built under a name of its own, so that nobody takes half of it for the whole.
 	unfinished := fmt.Sprintf("%.40s.cloning-%x", name, uint64(f.newIno(Directory)))
-	err = f.In(ctx, Realm{Project: s.Project, Dir: source.Ino, Snapshot: s.ID}, func(past context.Context) error {
-		c.past = past
-		return c.copyTree(source.Ino, schema.NameIn{Dir: dir, Name: unfinished})
-	})
+	made, err := (&cloneJob{f, s, source.Ino}).run(ctx, schema.NameIn{Dir: dir, Name: unfinished})
 	if err == nil {
 		_, _, err = f.Rename(ctx, Caller{NeverReplaces: !replace}, dir, unfinished, dir, name)
 	}
@@ -124,7 +120,7 @@ func (f *FS) clone(ctx context.Context, source Located, dir Ino, name string, re
 		defer cancel()
 		_, _ = f.RemoveTree(cleanup, Caller{}, dir, unfinished)
 	}
-	return Cloned{c.files.Load(), c.bytes.Load()}, err
+	return Cloned{Files: made.Items, Bytes: made.Bytes}, err
 }
 
 func (f *FS) mayClone(ctx context.Context, source Located, dir Ino, name string, replace bool) error {
@@ -145,88 +141,139 @@ func (f *FS) mayClone(ctx context.Context, source Located, dir Ino, name string,
 	return cmp.Or(err, f.measureIfDue(ctx), f.mayGrow())
 }
 
-// A cloning is one call of Clone.
-type cloning struct {
-	f         *FS
-	ctx, past context.Context // for writing, and for reading the snapshot
-	snapshot  Snapshot
-	// copies has the new Ino of each directory that is being filled.
-	copies sync.Map
-	// linked has a firstName for each file that has several.
-	linked       sync.Map
-	files, bytes atomic.Int64
+// A cloneJob copies a file or a tree out of a snapshot. Its items are the files, and each directory's twin is its copy.
+type cloneJob struct {
+	f        *FS
+	snapshot Snapshot
+	top      Ino
 }
 
-func (c *cloning) copyTree(top Ino, to schema.NameIn) error {
-	n, err := c.f.readInode(c.past, top)
-	switch {
-	case err != nil:
-		return err
-	case !n.MayBeNamedIn(c.snapshot.Project):
-		return ErrStale // It has been removed, or moved away, since it was looked up.
-	case n.Kind != Directory:
-		return c.copyFile(top, to)
-	}
-	within := func(dir Ino, e DirEntry) schema.NameIn {
-		made, _ := c.copies.Load(dir)
-		return schema.NameIn{Dir: made.(Ino), Name: e.Name}
-	}
-	w := c.f.newWalker(c.past, Caller{})
-	w.unlisted = func(err error) error { return err }
-	w.enter = func(parent Ino, e DirEntry) (bool, error) { return true, c.beginDir(e.Ino, within(parent, e)) }
-	w.leave = func(_ Ino, e DirEntry) error { return c.finishDir(e.Ino) }
-	w.files = func(dir Ino, files []DirEntry) error {
-		if err := c.f.measureIfDue(c.ctx); err != nil {
+// A cloning is one step of it.
+type cloning struct {
+	*cloneJob
+	ctx, past context.Context // for writing, and for reading the snapshot
+}
+
+func (j *cloneJob) within(ctx context.Context, do func(*cloning) error) error {
+	realm := Realm{Project: j.snapshot.Project, Dir: j.top, Snapshot: j.snapshot.ID}
+	return j.f.In(ctx, realm, func(past context.Context) error { return do(&cloning{j, ctx, past}) })
+}
+
+func (j *cloneJob) run(ctx context.Context, to schema.NameIn) (made job.Counts, _ error) {
+	var isTree bool
+	err := j.within(ctx, func(c *cloning) error {
+		n, err := j.f.readInode(c.past, j.top)
+		isTree = n.Kind == Directory
+		switch {
+		case err != nil:
 			return err
+		case !n.MayBeNamedIn(j.snapshot.Project):
+			return ErrStale // It has been removed, or moved away, since it was looked up.
+		case isTree:
+			return nil
 		}
-		return parallel.Each(files, maxChangesPerWalker, func(e DirEntry) error { return c.copyFile(e.Ino, within(dir, e)) })
+		made = countsOfCopy(&n)
+		_, err = c.copyInode(&n, to)
+		return err
+	})
+	if err != nil || !isTree {
+		return made, err
 	}
-	if err := c.beginDir(top, to); err != nil {
+	start := wholeTree(j.top)
+	start.twin, start.name = to.Dir, to.Name
+	s := j.snapshot
+	// The name makes the spec this call's own.
+	spec := codec.Writer(nil).Word(uint64(s.Project)).String(s.Name).Word(uint64(s.ID)).Word(uint64(j.top)).String(to.Name)
+	subject := func() string { return strings.TrimSuffix(j.f.subjectOf(ctx, to.Dir)(), "/") + "/" + to.Name }
+	done, err := j.f.jobs.Do(ctx, job.Job{Kind: CloneJob, Spec: spec, Subject: subject, Start: start.encode(), Step: j.step, IsAttended: true})
+	return done.Counts, translate(err)
+}
+
+// openClone is a job.Opener.
+func (f *FS) openClone(ctx context.Context, spec []byte) (job.Step, error) {
+	r := codec.NewReader(spec)
+	project, name, id, top := Ino(r.Word()), string(r.Bytes()), Ino(r.Word()), Ino(r.Word())
+	s, err := f.readSnapshot(ctx, project, name)
+	if err = cmp.Or(r.Err(), err); err == nil && s.ID != id {
+		err = job.ErrRefer
+	}
+	return (&cloneJob{f, s, top}).step, err
+}
+
+func (j *cloneJob) step(ctx context.Context, s *job.Slice, cursor []byte) (p job.Progress, err error) {
+	err = j.within(ctx, func(c *cloning) (err error) {
+		walk := treeJob{
+			f:        j.f,
+			enter:    func(_ context.Context, v *dirVisit) (bool, error) { return true, c.beginDir(v) },
+			files:    func(_ context.Context, v *dirVisit, files []DirEntry) error { return c.copyFiles(v, files) },
+			leave:    func(_ context.Context, v *dirVisit) error { return c.finishDir(v.dir, v.twin) },
+			unlisted: func(_ *dirVisit, err error) error { return err },
+		}
+		p, err = walk.step(c.past, s, cursor)
+		return err
+	})
+	return p, err
+}
+
+func (c *cloning) copyFiles(v *dirVisit, files []DirEntry) error {
+	if err := c.f.measureIfDue(c.ctx); err != nil {
 		return err
 	}
-	if err := w.walk(top); err != nil {
-		return err
+	return v.changeEach(c.ctx, files, func(e DirEntry, counts *job.Counts) error {
+		return c.copyFile(v.slice, e.Ino, schema.NameIn{Dir: v.twin, Name: e.Name}, counts)
+	})
+}
+
+// orEarlierCopy takes the outcome of making a copy of n. If the name is taken, the step is being repeated, and it returns the
+// copy that is there. Anybody who may write in the directory could have put something there too, but only as their own.
+func (c *cloning) orEarlierCopy(made Ino, err error, n *schema.Inode, at schema.NameIn) (Ino, error) {
+	if !errors.Is(err, ErrExists) {
+		return made, err
 	}
-	return c.finishDir(top)
+	found, _, lookupErr := c.f.Lookup(c.ctx, Caller{}, at.Dir, at.Name)
+	if lookupErr != nil || found.Kind != n.Kind || found.UID != n.UID {
+		return 0, cmp.Or(lookupErr, err)
+	}
+	return found.Ino, nil
 }
 
 // create makes an empty inode like n.
 func (c *cloning) create(n *schema.Inode, target string, to schema.NameIn) (Ino, error) {
 	attrs := Change{Mode: &n.Mode, UID: &n.UID, GID: &n.GID, Atime: &n.Atime, Mtime: &n.Mtime}
 	made, _, err := c.f.Create(c.ctx, Caller{copiesNames: true}, to.Dir, to.Name, Spec{Kind: n.Kind, Attrs: attrs, Target: target, Device: n.Device})
-	return made.Ino, err
+	return c.orEarlierCopy(made.Ino, err, n, to)
 }
 
-func (c *cloning) beginDir(dir Ino, to schema.NameIn) error {
-	n, err := c.f.readInode(c.past, dir)
+func (c *cloning) beginDir(v *dirVisit) error {
+	if v.depth > maxWalkDepth {
+		return errTooDeep
+	}
+	n, err := c.f.readInode(c.past, v.dir)
+	if err == nil {
+		v.twin, err = c.create(&n, "", schema.NameIn{Dir: v.twin, Name: v.name})
+	}
 	if err != nil {
 		return err
 	}
-	made, err := c.create(&n, "", to)
-	if err != nil {
-		return err
-	}
-	c.copies.Store(dir, made)
-	return c.copyXattrs(&n, made)
+	return c.copyXattrs(&n, v.twin)
 }
 
 // finishDir sets the mtime that filling a directory has moved, and what S3 knows of the directory.
 // It sets the mode again, since a new directory inherits its parent's setgid bit.
-func (c *cloning) finishDir(dir Ino) error {
-	made, _ := c.copies.LoadAndDelete(dir)
+func (c *cloning) finishDir(dir, made Ino) error {
 	source, err := c.f.readInode(c.past, dir)
 	if err != nil {
 		return err
 	}
 	change := Change{Mode: &source.Mode, Mtime: new(source.AttrAt(c.snapshot.Created).Mtime)}
-	if _, err := c.f.SetAttr(c.ctx, Caller{}, made.(Ino), change); err != nil {
+	if _, err := c.f.SetAttr(c.ctx, Caller{}, made, change); err != nil {
 		return err
 	}
 	const asKey = schema.Marked | schema.Implied | schema.KeepsFirstOwner
 	if !source.Is(asKey) && !source.Shared {
 		return nil
 	}
-	return c.f.rewriteInode(c.ctx, made.(Ino), func(n *schema.Inode) error {
+	return c.f.rewriteInode(c.ctx, made, func(n *schema.Inode) error {
 		n.Flags |= source.Flags & asKey
 		n.Shared = source.Shared
 		n.Tag = source.Tag
@@ -235,42 +282,51 @@ func (c *cloning) finishDir(dir Ino) error {
 	})
 }
 
-// A firstName is the copy of a file to which its other names are linked.
-type firstName struct {
-	isMade chan struct{}
-	ino    Ino
-	err    error
+func countsOfCopy(n *schema.Inode) job.Counts {
+	if n.Kind != Regular {
+		return job.Counts{Items: 1}
+	}
+	return job.Counts{Items: 1, Bytes: n.Size}
 }
 
-func (c *cloning) copyFile(ino Ino, to schema.NameIn) (err error) {
+// copyFile copies a file that has several names under the first that the job comes to, and links the others to that.
+func (c *cloning) copyFile(s *job.Slice, ino Ino, to schema.NameIn, counts *job.Counts) error {
 	n, err := c.f.readInode(c.past, ino)
 	if err != nil {
 		return err
 	}
-	first := &firstName{isMade: make(chan struct{})}
-	if n.HasOtherNames() {
-		if known, isKnown := c.linked.LoadOrStore(ino, first); isKnown {
-			return c.link(known.(*firstName), to)
-		}
+	if !n.HasOtherNames() {
+		*counts = countsOfCopy(&n)
+		_, err := c.copyInode(&n, to)
+		return err
 	}
-	defer close(first.isMade)
-	first.ino, first.err = c.copyInode(&n, to)
-	if first.err != nil {
-		return first.err
+	name := string(codec.Writer(nil).Word(uint64(to.Dir)).String(to.Name))
+	firstName, result, err := s.Once(c.ctx, string(ino.Key()), name, func(firstName string) (string, error) {
+		r := codec.NewReader([]byte(firstName))
+		made, err := c.copyInode(&n, schema.NameIn{Dir: Ino(r.Word()), Name: string(r.Bytes())})
+		return string(made.Key()), err
+	})
+	if err != nil || firstName == name {
+		*counts = countsOfCopy(&n)
+		return err
 	}
-	return c.copyXattrs(&n, first.ino)
-}
-
-func (c *cloning) link(first *firstName, to schema.NameIn) error {
-	<-first.isMade
-	if first.err != nil {
-		return first.err
+	made, _, _ := schema.ParseKey([]byte(result))
+	_, _, err = c.f.Link(c.ctx, Caller{copiesNames: true}, made, to.Dir, to.Name)
+	if found, err := c.orEarlierCopy(made, err, &n, to); err != nil || found != made {
+		return cmp.Or(err, ErrExists)
 	}
-	_, _, err := c.f.Link(c.ctx, Caller{copiesNames: true}, first.ino, to.Dir, to.Name)
-	return err
+	return nil
 }
 
 func (c *cloning) copyInode(n *schema.Inode, to schema.NameIn) (Ino, error) {
+	made, err := c.copyContent(n, to)
+	if err != nil {
+		return 0, err
+	}
+	return made, c.copyXattrs(n, made)
+}
+
+func (c *cloning) copyContent(n *schema.Inode, to schema.NameIn) (Ino, error) {
 	var blob []byte
 	err := c.f.run(c.past, func(tx *txn.Tx) (err error) {
 		blob, err = readBlob(n, tx)
@@ -279,11 +335,9 @@ func (c *cloning) copyInode(n *schema.Inode, to schema.NameIn) (Ino, error) {
 	if err != nil {
 		return 0, err
 	}
-	c.files.Add(1)
 	if n.Kind != Regular {
 		return c.create(n, string(blob), to)
 	}
-	c.bytes.Add(n.Size)
 	d, err := c.stage(n)
 	if errors.Is(err, errSparse) {
 		return c.copySparse(n, blob, to)
@@ -292,7 +346,7 @@ func (c *cloning) copyInode(n *schema.Inode, to schema.NameIn) (Ino, error) {
 		return 0, err
 	}
 	defer d.Discard()
-	return d.ino, c.name(d, n, blob, to)
+	return c.name(d, n, blob, to)
 }
 
 // stage returns a draft with the bytes of a file.
@@ -332,7 +386,7 @@ func (p pastFile) ReadAt(into []byte, offset int64) (int, error) {
 }
 
 // name makes a draft a file like source.
-func (c *cloning) name(d *Draft, source *schema.Inode, meta []byte, to schema.NameIn) error {
+func (c *cloning) name(d *Draft, source *schema.Inode, meta []byte, to schema.NameIn) (Ino, error) {
 	content := d.content()
 	content.Tag = source.Tag
 	d.with = append(content.SetBlob(meta), d.with...)
@@ -353,5 +407,5 @@ func (c *cloning) name(d *Draft, source *schema.Inode, meta []byte, to schema.Na
 		return nil
 	})
 	d.named = m.isCommitted
-	return err
+	return c.orEarlierCopy(d.ino, err, source, to)
 }

@@ -48,7 +48,7 @@ func (f *FS) Append(ctx context.Context, c Caller, ino Ino, data []byte) (_ Delt
 	}
 	defer func() {
 		if err == nil && c.AppendsMore {
-			f.keptTurns.keep(ino, c.Mount, endTurn)
+			f.keptTurns.keep(ino, c, endTurn)
 		} else {
 			endTurn()
 		}

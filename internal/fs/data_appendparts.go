@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"shoal/internal/fs/schema"
+	"shoal/internal/txn"
 )
 
 // A kernel divides a large append, and its mount sends the parts one by one. All mounts send a file's appends to one
@@ -26,22 +27,30 @@ type keptTurn struct {
 	expiry *time.Timer
 }
 
-func (k *keptTurns) keep(ino Ino, mount schema.MountID, end func()) {
+// keep holds a turn for c's mount. While a limit holds back the project's requests, the next part may be
+// among them. So the turn then lasts until that part would be too old.
+func (k *keptTurns) keep(ino Ino, c Caller, end func()) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.turns == nil {
 		k.turns = map[Ino]*keptTurn{}
 	}
-	turn := &keptTurn{mount: mount, end: end}
+	turn, since := &keptTurn{mount: c.Mount, end: end}, time.Now()
 	k.turns[ino] = turn
-	turn.expiry = time.AfterFunc(keptTurnLimit, func() {
+	var expire func()
+	expire = func() {
 		k.mu.Lock()
-		if k.turns[ino] == turn {
+		defer k.mu.Unlock()
+		switch {
+		case k.turns[ino] != turn: // It has been resumed.
+		case c.IsHeldBack != nil && c.IsHeldBack() && time.Since(since) < txn.StampLifetime:
+			turn.expiry = time.AfterFunc(keptTurnLimit, expire)
+		default:
 			delete(k.turns, ino)
+			end()
 		}
-		k.mu.Unlock()
-		end()
-	})
+	}
+	turn.expiry = time.AfterFunc(keptTurnLimit, expire)
 }
 
 // resume returns the end of the turn that has been kept for a mount, or nil if there is none.
@@ -49,9 +58,10 @@ func (k *keptTurns) resume(ino Ino, mount schema.MountID) (end func()) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	turn := k.turns[ino]
-	if turn == nil || turn.mount != mount || !turn.expiry.Stop() {
+	if turn == nil || turn.mount != mount {
 		return nil
 	}
+	turn.expiry.Stop()
 	delete(k.turns, ino)
 	return turn.end
 }

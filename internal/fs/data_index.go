@@ -5,12 +5,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/fs/schema"
-	"shoal/internal/parallel"
 	"shoal/internal/stripe"
 	"shoal/internal/txn"
 )
@@ -20,43 +16,47 @@ func (f *FS) Index() stripe.Index { return index{f} }
 
 type index struct{ *FS }
 
-// maxLookups is high because the lookups in one leaf share its reads, and a leaf holds dozens of small files.
+// maxLookups bounds the leaves that are read at once.
 const maxLookups = 128
 
 func pieceEnd(p stripe.Piece) int64 { return p.Offset + int64(p.Ref.Length) }
 
-func (x index) Live(ctx context.Context, pieces []stripe.Piece) ([]stripe.Piece, error) {
+func chunksOf(file uint64, from, to int64) txn.Range {
+	first, end := Ino(file).ChunkSpan(from, to)
+	return txn.Range{From: first, To: end}
+}
+
+func (x index) Live(ctx context.Context, pieces []stripe.Piece) (live []stripe.Piece, _ error) {
 	const nearby = 16 * schema.ChunkSize // pieces this close are likely in one leaf
 	pieces = slices.SortedFunc(slices.Values(pieces), func(a, b stripe.Piece) int {
 		return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Offset, b.Offset))
 	})
-	live := make([][]stripe.Piece, len(pieces))
-	var lookups errgroup.Group
-	lookups.SetLimit(maxLookups)
-	for start := 0; start < len(pieces); {
-		first, end, to := start, start+1, pieceEnd(pieces[start])
+	var groups [][]stripe.Piece
+	var ranges []txn.Range
+	for first := 0; first < len(pieces); {
+		end, to := first+1, pieceEnd(pieces[first])
 		for ; end < len(pieces) && pieces[end].File == pieces[first].File && pieces[end].Offset < to+nearby; end++ {
 			to = max(to, pieceEnd(pieces[end]))
 		}
-		lookups.Go(func() (err error) {
-			live[first], err = x.liveInFile(ctx, pieces[first:end], to)
-			return err
-		})
-		start = end
+		groups = append(groups, pieces[first:end])
+		ranges = append(ranges, chunksOf(pieces[first].File, pieces[first].Offset, to))
+		first = end
 	}
-	err := lookups.Wait()
-	return slices.Concat(live...), err
+	versions := make([][]txn.Version, len(groups))
+	err := x.db.SettleVersionsOfEach(ctx, ranges, maxLookups, func(i int, v txn.Version) { versions[i] = append(versions[i], v) })
+	for i, group := range groups {
+		live = append(live, liveIn(versions[i], group)...)
+	}
+	return live, err
 }
 
-// liveInFile returns what a file's chunks, or any versions of those, point at of some pieces.
-func (x index) liveInFile(ctx context.Context, pieces []stripe.Piece, to int64) (live []stripe.Piece, err error) {
+// liveIn returns what some versions of a file's chunks point at of its pieces.
+func liveIn(versions []txn.Version, pieces []stripe.Piece) (live []stripe.Piece) {
 	chunks := map[int64][]schema.Extents{}
-	first, end := Ino(pieces[0].File).ChunkSpan(pieces[0].Offset, to)
-	err = x.db.SettleVersions(ctx, first, end, func(v txn.Version) bool {
+	for _, v := range versions {
 		start := schema.KeyOffset(v.Key)
 		chunks[start] = append(chunks[start], extentsOfVersion(v))
-		return true
-	})
+	}
 	for _, p := range pieces {
 		var used schema.Extents
 		for start := schema.ChunkStart(p.Offset); start < pieceEnd(p); start += schema.ChunkSize {
@@ -66,26 +66,23 @@ func (x index) liveInFile(ctx context.Context, pieces []stripe.Piece, to int64) 
 			live = append(live, stripe.Piece{File: p.File, Offset: e.Offset, Ref: e.Ref})
 		}
 	}
-	return live, err
+	return live
 }
 
-func (x index) LiveInSpans(ctx context.Context, id stripe.SegmentID, spans []stripe.FileSpan) (live []stripe.Piece, _ error) {
-	var mu sync.Mutex
-	err := parallel.Each(spans, maxLookups, func(s stripe.FileSpan) error {
-		first, end := Ino(s.File).ChunkSpan(s.From, s.To)
-		return x.db.SettleVersions(ctx, first, end, func(v txn.Version) bool {
-			stored := extentsOfVersion(v).Stored()
-			mu.Lock()
-			defer mu.Unlock()
-			for _, e := range stored {
-				if e.Ref.Segment == id {
-					live = append(live, stripe.Piece{File: s.File, Offset: e.Offset, Ref: e.Ref})
-				}
+func (x index) LiveInSpans(ctx context.Context, id stripe.SegmentID, spans []stripe.FileSpan) ([]stripe.Piece, error) {
+	ranges := make([]txn.Range, len(spans))
+	for i, s := range spans {
+		ranges[i] = chunksOf(s.File, s.From, s.To)
+	}
+	live := make([][]stripe.Piece, len(spans))
+	err := x.db.SettleVersionsOfEach(ctx, ranges, maxLookups, func(i int, v txn.Version) {
+		for _, e := range extentsOfVersion(v).Stored() {
+			if e.Ref.Segment == id {
+				live[i] = append(live[i], stripe.Piece{File: spans[i].File, Offset: e.Offset, Ref: e.Ref})
 			}
-			return true
-		})
+		}
 	})
-	return live, err
+	return slices.Concat(live...), err
 }
 
 // usedBy returns the parts of p that any of the lists points at.

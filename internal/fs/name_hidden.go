@@ -50,7 +50,7 @@ func (f *FS) hiddenAround(ctx context.Context, paths *atlas, path string) (items
 // placeHiddenIn shows an atlas the hidden directories in dir. Nothing in the trash leads to one that held only open files.
 func (f *FS) placeHiddenIn(ctx context.Context, paths *atlas, dir *schema.Inode) error {
 	var inner []Ino
-	err := f.scanEntries(ctx, f.db.View(ctx), dir, 0, func(key, value []byte) bool {
+	err := scanEntries(f.db.View(ctx), dir, 0, func(key, value []byte) bool {
 		if e := schema.DecodeEntry(value); e.Ino != 0 && e.Kind == Directory && schema.IsHidden(schema.KeyName(key)) {
 			inner = append(inner, e.Ino)
 		}
@@ -75,7 +75,7 @@ func (f *FS) findEntry(ctx context.Context, dir *schema.Inode) (name string, wri
 	if err != nil {
 		return "", 0, err
 	}
-	err = f.scanEntries(ctx, view, &parent, 0, func(key, value []byte) bool {
+	err = scanEntries(view, &parent, 0, func(key, value []byte) bool {
 		if e := schema.DecodeEntry(value); e.Ino == dir.Ino {
 			name, written = schema.KeyName(key), e.Written
 		}

@@ -163,14 +163,14 @@ var errUnchanged = errors.New("the inode needs no change")
 func (f *FS) renewHold(ctx context.Context, c Caller, ino Ino) error {
 	err := f.run(txn.WithoutRequest(ctx), func(tx *txn.Tx) error {
 		past := schema.DecodeInode(ino, tx.Peek(ino.Key()))
-		if !past.IsQueued() {
-			f.queueLingering(tx, ino)
+		if !past.Is(schema.Held) {
+			f.queueHeld(tx, ino)
 		}
 		mergeInode(tx, ino, func(n *schema.Inode) error {
 			if !c.mustRenew(n, f.now()) {
 				return errUnchanged
 			}
-			if past.IsQueued() && !n.IsQueued() {
+			if past.Is(schema.Held) && !n.IsQueued() {
 				return txn.Retry()
 			}
 			n.Flags |= schema.Held

@@ -42,17 +42,31 @@ func (a *arrivalCounts) add(dir dirRef, n int) int {
 	return count
 }
 
-// widenIfCrowdArrives returns a prerequisite if the directory of a slot should be widened before that is filled.
-func (f *FS) widenIfCrowdArrives(ref dirRef, s *slot) error {
-	dir := s.parent
+// prepareForCrowd returns a prerequisite if the directory of a slot should be widened, or made busy, before that is filled.
+func (m *mutation) prepareForCrowd(ref dirRef, s *slot) error {
+	f, dir := m.f, s.parent
 	if dir.Layout == schema.Wide || s.Written != 0 || len(f.session.Map().Sessions) <= crowdedSessions {
 		return nil
 	}
 	// Nothing but a client's own setting moves a directory's atime, so that stands for its birth.
 	age := f.now() - dir.Atime
 	isNew := -crowdedTime < age && age < crowdedTime
-	if isNew && dir.Ino.Session() != f.session.ID() && f.arrivals.add(ref, 0) >= crowdedArrivals {
-		return f.widenFirst(dir.Ino)
+	switch {
+	case !isNew || f.arrivals.add(ref, 0) < crowdedArrivals:
+		return nil
+	case dir.Ino.Session() != f.session.ID():
+		path := m.unlisted
+		return prerequisite(func() error {
+			err := f.widenFirst(dir.Ino)()
+			if err == nil && path != nil {
+				f.listLater(path) // Otherwise every writer's first put would claim its records.
+			}
+			return err
+		})
+	case m.unlisted != nil && dir.BusyUntil == 0:
+		// The directory's maker cannot tell a crowd from one uploader. But its claims must not take in
+		// the inode, for which the other sessions would wait before they could even begin to widen.
+		return prerequisite(func() error { return f.makeBusy(m.ctx, dir.Ino, false) })
 	}
 	return nil
 }

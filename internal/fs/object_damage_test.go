@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/fabric"
 	"shoal/internal/fs"
+	"shoal/internal/fsck"
 	"shoal/test/openbug"
 )
 
@@ -108,6 +109,20 @@ func TestBytesThatAreKnownToBeLostAreNotCloned(t *testing.T) {
 			if !errors.Is(err, fs.ErrDamaged) {
 				s.Errorf("%s got %v", way, err)
 			}
+		}
+	})
+}
+
+// No upkeep runs, as if its verification had not yet come to the part.
+func TestAnUploadIsNotCompletedWithAPartThatFsckHasFoundDamaged(t *testing.T) {
+	stage(t, func(s *scene) {
+		complete := s.loseAPart()
+		report, err := s.b.Fsck(s.Context(), false)
+		if s.Must(err); report.Verdict != fsck.Damaged {
+			s.Fatalf("%+v", report)
+		}
+		if err := complete(s.b, s.caller()); !errors.Is(err, fs.ErrDamaged) {
+			s.Errorf("fsck has found damage, and the completion got %v", err)
 		}
 	})
 }

@@ -95,7 +95,7 @@ func (f *FS) delete(ctx context.Context, c Caller, bucket, key string, cond Cond
 			return nil
 		}
 		// Most deletes leave a neighbour close by, and need not look further.
-		if occupied, err := f.hasNeighbour(ctx, deleted.key); occupied || err != nil {
+		if occupied, err := f.hasNeighbour(ctx, deleted); occupied || err != nil {
 			return translate(err)
 		}
 	}
@@ -195,20 +195,31 @@ func (f *FS) exportedDirs(ctx context.Context) (map[Ino]bool, error) {
 	return exported, translate(err)
 }
 
-// hasNeighbour reports whether a directory has a name near the given entry's.
-func (f *FS) hasNeighbour(ctx context.Context, key []byte) (found bool, err error) {
-	dir, _, _ := schema.ParseKey(key)
+// hasNeighbour reports whether a directory has had a name near a slot's, at some time since that was emptied.
+func (f *FS) hasNeighbour(ctx context.Context, emptied *slot) (found bool, err error) {
+	ctx = txn.WithoutRequest(ctx)
+	key, dir := emptied.key, emptied.dir
 	from := key
 	_, to := dir.Span(schema.EntryRecord)
 	if key[0] == keyspace.Lanes {
 		from = key[:schema.LaneKeySize]
 		to = keyspace.End(from)
 	}
-	err = f.db.Scan(txn.WithoutRequest(ctx), from, to, func(_, value []byte) bool {
+	untilAName := func(_, value []byte) bool {
 		ino, _ := schema.DecodeTarget(value)
 		found = ino != 0
 		return !found
-	})
+	}
+	// The commit has left a hint of its leaf. Whatever that shows beside the tombstone is no older.
+	guess := f.db.Guess(ctx)
+	value, err := guess.Get(key)
+	if err == nil && schema.DecodeEntry(value).Written > emptied.Written {
+		if guess.Scan(from, to, untilAName) == nil && found && guess.IsOfOneInstant() {
+			return true, nil
+		}
+	}
+	found = false
+	err = f.db.Scan(ctx, from, to, untilAName)
 	return found, err
 }
 
@@ -231,11 +242,15 @@ func (f *FS) finishPruning(ctx context.Context, c Caller, t trail, p path, tombs
 // A survey is what a delete has found of a directory that it may have to prune.
 type survey struct {
 	number uint64 // in the order in which the session began them
-	// stays says that the directory holds a name, or is not only implied.
+	// stays says that the directory holds a name, is not only implied, or has more than maxTombstonesPruned.
 	stays bool
 	// lastRemoval is the date of the latest tombstone that no delete has left, or 0.
 	lastRemoval Time
 }
+
+// maxTombstonesPruned bounds the work of a delete, which must end before its client gives up and begins
+// again. To prune a directory takes three passes over its tombstones. One that has more is left empty.
+const maxTombstonesPruned = 400_000
 
 // survey reads a directory until it finds a name, starting after the call.
 //
@@ -251,9 +266,12 @@ func (f *FS) survey(dir Ino) (survey, error) {
 		if s.stays = err == nil && !n.Prunable(); err != nil || s.stays {
 			return s, err
 		}
-		err = f.scanEntries(ctx, view, &n, 0, func(_, value []byte) bool {
+		var records int64
+		err = scanEntries(view, &n, 0, func(_, value []byte) bool {
 			e := schema.DecodeEntry(value)
-			if s.stays = e.Ino != 0; !s.stays && !e.Prunes {
+			records++
+			s.stays = e.Ino != 0 || records > f.maxTombstonesPruned
+			if !s.stays && !e.Prunes {
 				s.lastRemoval = max(s.lastRemoval, e.Written)
 			}
 			return !s.stays
@@ -347,7 +365,13 @@ func otherDeletes(key, value []byte) (replaced, merged bool) {
 
 // pruneOne removes a link or an empty directory, if it may go.
 func (f *FS) pruneOne(ctx context.Context, c Caller, dir Ino, name string, mayGo func(*txn.Tx, *schema.Inode) bool) error {
+	return f.pruneFor(ctx, c, dir, name, false, mayGo)
+}
+
+// pruneFor is pruneOne, for a request that may want the name for a key of its own.
+func (f *FS) pruneFor(ctx context.Context, c Caller, dir Ino, name string, isWanted bool, mayGo func(*txn.Tx, *schema.Inode) bool) error {
 	_, err := f.remove(ctx, c, dir, name, schema.Entry{Prunes: true}, func(tx *txn.Tx, s *slot) error {
+		s.isWanted = isWanted
 		tx.LeaveNoTrace() // Pruning is never the answer to a request.
 		n := schema.DecodeInode(s.Ino, tx.Get(s.Ino.Key()))
 		if (n.Kind != Directory && n.Kind != Symlink) || !mayGo(tx, &n) {
@@ -375,7 +399,7 @@ func (f *FS) pruneInTheWay(ctx context.Context, c Caller, parent Attr, s *slot) 
 		err = f.pruneBelow(ctx, inside, s.Ino, mayGo)
 	}
 	if err == nil {
-		err = f.pruneOne(ctx, c.identity(), s.dir, s.name, func(_ *txn.Tx, n *schema.Inode) bool { return mayGo(n) })
+		err = f.pruneFor(ctx, c.identity(), s.dir, s.name, true, func(_ *txn.Tx, n *schema.Inode) bool { return mayGo(n) })
 	}
 	if errors.Is(err, ErrNotEmpty) {
 		return ErrIsDir
@@ -422,7 +446,7 @@ func (f *FS) holdsKeys(ctx context.Context, view *txn.View, dir *schema.Inode, m
 		return f.holdsKeys(ctx, view, &n, mayGo, levels-1)
 	}
 	var failure error
-	err := f.scanEntries(ctx, view, dir, 0, func(_, value []byte) bool {
+	err := scanEntries(view, dir, 0, func(_, value []byte) bool {
 		occupied, failure = counts(schema.DecodeTarget(value))
 		return !occupied && failure == nil
 	})

@@ -88,10 +88,12 @@ func (f *FS) isWorthListing(tx *txn.Tx, t trail) bool {
 // listIfBusy follows a change that has claimed its records. It lists a busy directory in the
 // background, so that the next ones need not. It costs only speed if it fails.
 func (m *mutation) listIfBusy() {
-	f, path := m.f, m.unlisted
-	if path == nil || len(m.dirs) == 0 || m.dirs[0].needsBusy == 0 {
-		return
+	if m.unlisted != nil && len(m.dirs) > 0 && m.dirs[0].needsBusy != 0 {
+		m.f.listLater(m.unlisted)
 	}
+}
+
+func (f *FS) listLater(path []Ino) {
 	if f.tight.Load() {
 		return
 	}

@@ -45,14 +45,14 @@ func (l *lister) takeFreshBatch(at *level) error {
 		if now-max(l.began, at.renewed) < surelyKept {
 			return nil
 		}
-		l.view.Forget()
-		dirs, err := readInodes(l.view, []Ino{at.dir})
+		at.view = l.newView()
+		dirs, err := readInodes(at.view, []Ino{at.dir})
 		if err != nil {
 			return err
 		}
 		at.renewed = now
 		at.layout = dirs[0].Layout
-		at.children = nil
+		at.children, at.batch = nil, nil
 	}
 	return ErrChanged
 }
@@ -162,15 +162,10 @@ func scanNames(view *txn.View, dir Ino, layout schema.Layout, first, last string
 		return more
 	}
 	scanLanes := func(keyOf func(lane uint16, name string) []byte) error {
-		starts := make([][]byte, lanes)
-		for lane := range starts {
-			starts[lane] = keyOf(uint16(lane), first)
+		inLane := func(lane int) txn.Range {
+			return txn.Range{From: keyOf(uint16(lane), first), To: keyspace.End(keyOf(uint16(lane), last))}
 		}
-		err := view.Prefetch(starts)
-		for lane := 0; lane < lanes && more && err == nil; lane++ {
-			err = view.Scan(starts[lane], keyspace.End(keyOf(uint16(lane), last)), visitWhileWanted)
-		}
-		return err
+		return view.ScanEach(txn.Ranges{Count: lanes, At: inLane}, lanes, visitWhileWanted)
 	}
 	from, to := dir.Span(schema.EntryRecord)
 	smallHome, err := view.Together(from, to)

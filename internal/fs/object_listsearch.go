@@ -79,9 +79,10 @@ func (s *prefixSearch) isSettled() bool {
 func (s *prefixSearch) note(key, value []byte) { s.digest += xxhash.Sum64(slices.Concat(key, value)) }
 
 // isOccupied reports whether a key lies in a directory, which a link may have led to. Its path ends in no slash.
-func (l *lister) isOccupied(dir Ino, path string, isLink bool) (_ bool, err error) {
+// The view must have been begun after the directory's name was read.
+func (l *lister) isOccupied(view *txn.View, dir Ino, path string, isLink bool) (_ bool, err error) {
 	s := l.newPrefixSearch()
-	for view := l.view; s.passes < maxSearches; view = l.f.db.View(l.ctx) {
+	for ; s.passes < maxSearches; view = l.f.db.View(l.ctx) {
 		s.beginPass(view)
 		if isLink { // It may have been turned since it was followed.
 			s.hasKey, err = s.throughLink(path, 0)
@@ -152,7 +153,7 @@ func (s *prefixSearch) amongEntries(dir *schema.Inode, base string, way route) (
 	var subdirs []schema.Record
 	var failure error
 	batchSize := 1
-	err := s.l.f.scanEntries(s.l.ctx, s.view, dir, 0, func(key, value []byte) bool {
+	err := scanEntries(s.view, dir, 0, func(key, value []byte) bool {
 		if _, kind := schema.DecodeTarget(value); kind == Directory {
 			subdirs = append(subdirs, schema.Record{Key: key, Value: value})
 		} else {

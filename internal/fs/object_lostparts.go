@@ -6,15 +6,13 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"shoal/internal/fs/schema"
 	"shoal/internal/parallel"
 	"shoal/internal/txn"
 )
 
 // An upload must not be completed with a part that is known to be lost. That would replace a sound object with
-// one that cannot be read, and its client would then discard the source. So while any damage is reported, a
+// one that cannot be read, and its client would then discard the source. So while damage is reported or suspected, a
 // completion searches its parts. The search of a huge upload can outlast a request. Each part that passes is
 // therefore marked with a digest of the reports, and a repetition, through any front-end, goes on with the rest.
 
@@ -30,12 +28,11 @@ var ErrPartsUnchecked = errors.New("the upload's parts have not all been checked
 
 // refuseDamagedParts fails with ErrDamaged or ErrPartsUnchecked. While no damage is reported, it reads nothing.
 func (f *FS) refuseDamagedParts(ctx context.Context, parts []Part) error {
-	damage := f.data.ReportedDamage()
-	if damage.Segments == 0 {
+	mark := f.data.DamageMark()
+	if mark == 0 {
 		return nil
 	}
 	ctx = txn.WithoutRequest(ctx)
-	mark := xxhash.Sum64String(fmt.Sprint(damage)) | 1
 	deadline := time.Now().Add(f.damageSearchTime)
 	unchecked, err := f.partsWithoutMark(ctx, parts, mark)
 	if err != nil {
@@ -83,7 +80,7 @@ func (f *FS) searchPart(ctx context.Context, p Part, mark uint64) error {
 // refuseDamagedSource keeps a clone from being acked with bytes that are known to be lost, as their copy would not be.
 // The range must be pinned. While no damage is reported, it reads nothing.
 func (f *FS) refuseDamagedSource(ctx context.Context, source Ino, cut uint64, from, to int64) error {
-	if f.data.ReportedDamage().Segments == 0 {
+	if f.data.DamageMark() == 0 {
 		return nil
 	}
 	return f.searchForDamage(txn.WithoutRequest(ctx), rangeAsOf(source, cut, from, to))

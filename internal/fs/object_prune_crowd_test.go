@@ -57,6 +57,24 @@ func TestARepeatedBatchOfDeletesDoesNotReadItsDirectoryForEachKey(t *testing.T) 
 	})
 }
 
+func TestADirectoryWithTooManyTombstonesIsLeftEmpty(t *testing.T) {
+	play(t, func(s *scene) {
+		s.b.LimitTombstonesPruned(2)
+		s.build("few/a= few/b= many/a= many/b= many/c=")
+		s.do(s.delete("few/a"), s.delete("few/b"), s.delete("many/a"), s.delete("many/b"), s.delete("many/c"), s.delete("many/c"))
+		s.expect("many/")
+		if keys := s.listKeys(fs.Query{Delimiter: "/", Limit: 10}); keys != nil {
+			s.Errorf("the listing is %q", keys)
+		}
+
+		s.do(s.put("many", "x"), s.delete("many"))
+		s.build("left/a= left/b= left/c=")
+		s.do(s.delete("left/a"), s.delete("left/b"), s.delete("left/c"))
+		s.expect("left/")
+		s.Must(s.removeBucket(s.b, s.caller()))
+	})
+}
+
 // deleteWithoutPruning deletes a key through a front-end that dies as soon as it is gone.
 func (s *scene) deleteWithoutPruning(key string) {
 	for _, pause := range stack.EveryPause() {

@@ -67,7 +67,7 @@ func (m *mutation) pruneName(s *slot, tombstone schema.Entry) error {
 
 func (m *mutation) mayKeepPruned(s *slot) bool {
 	f := m.f
-	if s.Kind != Directory || m.Request() == nil || f.tight.Load() {
+	if s.Kind != Directory || s.isWanted || m.Request() == nil || f.tight.Load() {
 		return false
 	}
 	// The stamp of the directory's own key goes with its inode.

@@ -123,6 +123,13 @@ func (f *FS) Setting(ctx context.Context, c Caller, bucket string, kind SettingK
 	return content, err
 }
 
+// SettingOf returns a bucket's setting, whose content is empty if there is none. It checks no permissions.
+func (f *FS) SettingOf(ctx context.Context, bucket Ino, kind SettingKind) (Setting, error) {
+	key := settingKey(kind, bucket)
+	value, err := f.db.Get(ctx, key)
+	return decodeSetting(key, value), translate(err)
+}
+
 // Settings returns all the settings of one kind. Some may be of buckets that have gone.
 func (f *FS) Settings(ctx context.Context, kind SettingKind) (settings []Setting, _ error) {
 	prefix := []byte{keyspace.Settings, byte(kind)}
@@ -146,9 +153,14 @@ func (f *FS) sweepSetting(ctx context.Context, key []byte) error {
 	})
 }
 
-// requireInForce makes tx depend on a setting's not having changed.
+// requireInForce makes tx depend on a setting's not having changed. It only watches
+// the record, since an intent there would let all of a bucket's expiries in one at a time.
 func (s Setting) requireInForce(tx *txn.Tx) error {
-	if !bytes.Equal(tx.Get(settingKey(s.Kind, s.Bucket)), s.encode()) {
+	key, encoded := settingKey(s.Kind, s.Bucket), s.encode()
+	isInForce := bytes.Equal(tx.Peek(key), encoded)
+	tx.HoldWatches()
+	tx.Watch(key, func(value []byte) bool { return bytes.Equal(value, encoded) == isInForce })
+	if !isInForce {
 		return ErrChanged
 	}
 	return nil

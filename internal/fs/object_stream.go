@@ -22,6 +22,8 @@ type Body struct {
 	ctx context.Context
 	// The range is [start, end). Only a window of it is mapped at a time.
 	start, end int64
+	// window bounds the bytes of the next one.
+	window int64
 	mapping
 }
 
@@ -29,6 +31,13 @@ type Body struct {
 const (
 	maxWindow        = 4 << 30
 	maxWindowExtents = 4096
+)
+
+// A reader that can seek asks for all the rest of an object, and often hangs up after a few bytes. So the windows of such a range
+// begin small, and grow. That is only for an object with a tag, whose later windows no change to its attributes can spoil.
+const (
+	firstWindowOfASeek = 16 << 20
+	windowGrowth       = 16
 )
 
 var errChangedInRead = fmt.Errorf("%w while it was being read", ErrChanged)
@@ -44,7 +53,12 @@ const maxOpens = 4
 func (b *Body) open(isLastAttempt bool) error {
 	b.start = b.from
 	b.end = b.to
-	b.to = min(b.end, b.from+maxWindow)
+	b.window = maxWindow
+	isSeek := b.start > 0 && b.end == b.Size && b.Len() > 4*firstWindowOfASeek
+	if isSeek && len(b.Tag) > 0 {
+		b.window = firstWindowOfASeek
+	}
+	b.to = min(b.end, b.from+b.window)
 	if err := b.f.mapRest(b.ctx, &b.mapping, maxWindowExtents); err != nil {
 		return err
 	}
@@ -65,7 +79,8 @@ func (b *Body) hasOnlyGrown() bool {
 
 // slide maps the next window.
 func (b *Body) slide() error {
-	b.mapping = mapping{Inode: b.Inode, from: b.to, to: min(b.end, b.to+maxWindow), unscanned: true}
+	b.window = min(windowGrowth*b.window, maxWindow)
+	b.mapping = mapping{Inode: b.Inode, from: b.to, to: min(b.end, b.to+b.window), unscanned: true}
 	err := b.f.mapRest(b.ctx, &b.mapping, maxWindowExtents)
 	var current schema.Inode
 	if err == nil {

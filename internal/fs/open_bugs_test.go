@@ -2,7 +2,6 @@ package fs_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -11,25 +10,9 @@ import (
 	"shoal/internal/fabric"
 	"shoal/internal/fabric/sim"
 	"shoal/internal/fs"
-	"shoal/internal/fsck"
 	"shoal/test/openbug"
 	"shoal/test/stack"
 )
-
-// No upkeep runs, as if its verification had not yet come to the part.
-func TestAnUploadIsNotCompletedWithAPartThatFsckHasFoundDamaged(t *testing.T) {
-	openbug.OnRequest(t, "SEXTANT4", "fsck has found damage, and the completion got <nil>")
-	stage(t, func(s *scene) {
-		complete := s.loseAPart()
-		report, err := s.b.Fsck(s.Context(), false)
-		if s.Must(err); report.Verdict != fsck.Damaged {
-			s.Fatalf("%+v", report)
-		}
-		if err := complete(s.b, s.caller()); !errors.Is(err, fs.ErrDamaged) {
-			s.Errorf("fsck has found damage, and the completion got %v", err)
-		}
-	})
-}
 
 // The front-end is stopped before its first write until the directory's term has ended, and dies after one of its later ones.
 func TestALateChangeOfABusyDirectoryMovesItsTimesThoughItsFrontendDies(t *testing.T) {

@@ -85,6 +85,7 @@ func (f *FS) createTemporarySnapshot(ctx context.Context, of Attr) (Snapshot, er
 
 func (f *FS) createSnapshot(ctx context.Context, top Ino, name string) (Snapshot, error) {
 	s := Snapshot{Project: top, Name: name, State: schema.SnapshotPending, ID: f.newIno(Directory), Cut: f.session.Map().Cut}
+	s.IsMarked = !s.IsTemporary() && f.session.Map().Has(cluster.ChangeMarks)
 	err := f.editSnapshot(ctx, top, name, func(found *Snapshot) error {
 		if found.State == schema.SnapshotReady {
 			return ErrSnapshotExists

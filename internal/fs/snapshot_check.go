@@ -114,7 +114,7 @@ func (f *FS) checkOldClone(ctx context.Context, layout txn.Version, report func(
 func (f *FS) reportIfRead(ctx context.Context, clone Ino, flaw string, report func(Problem)) error {
 	// A clone is a draft, which is made for no name, until it has been pinned.
 	n, err := f.readInode(ctx, clone)
-	if isDraft := n.Is(schema.Unclaimed) && n.Parent == 0; n.BaseSize > 0 && !isDraft {
+	if n.BaseSize > 0 && !n.IsDraft() {
 		report(Problem{Fault: DanglingExtent, Ino: clone, Detail: flaw})
 	}
 	return ignoring(err, ErrStale)

@@ -1,9 +1,9 @@
 package fs
 
 import (
-	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -25,26 +25,60 @@ const (
 	// metadata. A directory's mtime does not count, since the changes to its entries are listed.
 	// If one name of a file is added or changed, its other names are changed too, so that an archive can link them.
 	Changed ChangeKind = "changed"
+	// Renamed is for a directory that has moved with all that is below it, but for what is listed.
+	// A path that is removed is then as it was in the first snapshot, and any other as it is in the second.
+	Renamed ChangeKind = "renamed"
 )
 
 // A Difference is one path, below the project's top. That of a directory ends in a slash.
 type Difference struct {
 	Change ChangeKind `json:"change"`
 	Path   string     `json:"path"`
+	// From is where a renamed directory was.
+	From string `json:"from,omitempty"`
+}
+
+func (d Difference) String() string {
+	if d.Change == Renamed {
+		return fmt.Sprintf("{%s %s %s}", d.Change, d.From, d.Path)
+	}
+	return fmt.Sprintf("{%s %s}", d.Change, d.Path)
+}
+
+// DiffOptions say how to compare snapshots.
+type DiffOptions struct {
+	// Renames has a directory that has moved reported as Renamed, and not as removed and added with all that is below it.
+	// It has no effect on a full comparison.
+	Renames bool
+	// Full reads all the metadata of both snapshots, as must be done if the earlier has no change marks.
+	Full bool
 }
 
 // DiffSnapshots returns, in the order of their paths, what turns one of a project's snapshots into another.
-// It reads all the metadata of both. It checks no permissions.
-func (f *FS) DiffSnapshots(ctx context.Context, top Ino, fromName, toName string) ([]Difference, error) {
-	return (&differ{f: f, ctx: ctx}).run(top, fromName, toName)
+// It checks no permissions.
+func (f *FS) DiffSnapshots(ctx context.Context, top Ino, fromName, toName string, o DiffOptions) ([]Difference, error) {
+	d := &differ{f: f, ctx: ctx}
+	return d.run(top, fromName, toName, func() error {
+		if o.Full {
+			return d.compareAll()
+		}
+		c, err := f.changesByMarks(ctx, d.from, d.to)
+		if err == nil {
+			return d.followChanges(c, o.Renames)
+		}
+		if errors.Is(err, errUnmarked) {
+			return d.compareAll()
+		}
+		return err
+	})
 }
 
 // DiffObjects is DiffSnapshots as S3 sees it, where a symbolic link changes with the file that it leads to.
-// It leaves out the paths that are too long for keys.
+// It leaves out the paths that are too long for keys. It reads all the metadata of both, since no mark leads to such a link.
 func (f *FS) DiffObjects(ctx context.Context, top Ino, fromName, toName string) (found []Difference, _ error) {
 	d := &differ{f: f, ctx: ctx}
 	err := d.followingLinks(top, func() (err error) {
-		found, err = d.run(top, fromName, toName)
+		found, err = d.run(top, fromName, toName, d.compareAll)
 		return err
 	})
 	if err != nil {
@@ -77,7 +111,7 @@ func (d *differ) followingLinks(top Ino, work func() error) (err error) {
 	return err
 }
 
-func (d *differ) run(top Ino, fromName, toName string) ([]Difference, error) {
+func (d *differ) run(top Ino, fromName, toName string, compare func() error) ([]Difference, error) {
 	d.toSend = map[string]Ino{}
 	var fromErr, toErr error
 	d.from, fromErr = d.f.readSnapshot(d.ctx, top, fromName)
@@ -85,18 +119,31 @@ func (d *differ) run(top Ino, fromName, toName string) ([]Difference, error) {
 	if d.from.ID == 0 || d.to.ID == 0 {
 		return nil, cmp.Or(fromErr, toErr, ErrNoSnapshot)
 	}
-	if err := d.compare("./", top, top); err != nil {
+	err := compare()
+	if err = cmp.Or(d.f.requireUndeleted(d.ctx, d.from), d.f.requireUndeleted(d.ctx, d.to), err); err != nil {
 		return nil, err
 	}
+	// A path is removed before another directory is renamed to it, and that before it is changed.
+	order := []ChangeKind{Removed, Renamed, Added, Changed}
+	slices.SortFunc(d.found, func(a, b Difference) int {
+		return cmp.Or(cmp.Compare(a.Path, b.Path), slices.Index(order, a.Change)-slices.Index(order, b.Change))
+	})
+	return slices.Compact(d.found), nil
+}
+
+// compareAll walks both snapshots.
+func (d *differ) compareAll() error {
+	if err := d.compare("./", d.to.Project, d.from.Project); err != nil {
+		return err
+	}
 	if err := d.walk(d.from, d.to, Removed, func(string, DirEntry, Ino) error { return nil }); err != nil {
-		return nil, err
+		return err
 	}
 	err := d.walk(d.to, d.from, Added, d.compareEntry)
 	if err == nil && d.topPath == "" {
 		err = d.noteOtherNames()
 	}
-	slices.SortFunc(d.found, func(a, b Difference) int { return cmp.Compare(a.Path, b.Path) })
-	return d.found, cmp.Or(d.f.requireUndeleted(d.ctx, d.from), err)
+	return err
 }
 
 // A differ is one call of DiffSnapshots.
@@ -116,7 +163,7 @@ type differ struct {
 func (d *differ) note(change ChangeKind, path string, ino Ino) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.found = append(d.found, Difference{change, path})
+	d.found = append(d.found, Difference{Change: change, Path: path})
 	if change != Removed && !ino.IsDirectory() {
 		d.toSend[path] = ino
 	}
@@ -323,18 +370,15 @@ func (d *differ) compare(path string, inTo, inFrom Ino) (err error) {
 func (d *differ) attributesDiffer(inFrom, inTo Ino) (bool, error) {
 	a, errA := d.f.readInode(txn.AsOf(d.ctx, d.from.Cut), inFrom)
 	b, errB := d.f.readInode(txn.AsOf(d.ctx, d.to.Cut), inTo)
-	sameRights := a.Mode == b.Mode && a.UID == b.UID && a.GID == b.GID
-	sameLabel := bytes.Equal(a.Blob, b.Blob) && a.Is(schema.Marked) == b.Is(schema.Marked)
-	sameFile := a.Size == b.Size && a.BaseSize == b.BaseSize && a.AttrAt(d.from.Created).Mtime == b.AttrAt(d.to.Created).Mtime
-	return !sameRights || !sameLabel || a.Xattrs != b.Xattrs || (a.Kind != Directory && !sameFile), cmp.Or(errA, errB)
+	return attributesDiffer(&a, &b, d.from, d.to), cmp.Or(errA, errB)
 }
 
 // recordsDiffer looks at a file's blob and chunks. Its inode may not tell of a write that was under way at a cut.
 func (d *differ) recordsDiffer(ino Ino) (differ bool, _ error) {
 	first, _ := ino.Span(schema.BlobRecord)
 	_, end := ino.Span(schema.ChunkRecord)
-	err := d.f.db.ScanVersions(d.ctx, first, end, func(v txn.Version) bool {
-		differ = v.IsSeenBy(d.from.Cut) != v.IsSeenBy(d.to.Cut)
+	err := d.f.db.Compare(d.ctx, [2]uint64{d.from.Cut, d.to.Cut}, first, end, func(p txn.Pair) bool {
+		differ = p.Differs()
 		return !differ
 	})
 	return differ, translate(err)

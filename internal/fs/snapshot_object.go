@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"shoal/internal/cluster"
 	"shoal/internal/fs/schema"
 	"shoal/internal/txn"
 )
@@ -208,6 +209,9 @@ func (q Query) snapshotOfAfter() (name string, isInside bool) {
 	name, rest, _ := strings.Cut(q.After[len(q.base()):], "/")
 	return name, rest != "" || q.AfterIn != 0
 }
+
+// HasSnapshotMarkers reports whether every front-end knows the markers of cluster.SnapshotMarkers.
+func (f *FS) HasSnapshotMarkers() bool { return f.session.Map().Has(cluster.SnapshotMarkers) }
 
 // IsInSnapshot reports whether Get or List has found the object below .snapshot.
 func (o Object) IsInSnapshot() bool { return !o.realm.IsLive() }

@@ -35,7 +35,7 @@ const (
 )
 
 func (f *FS) declareHistory() {
-	history := txn.History{Keeps: schema.HasHistory, Made: f.newVersions.add}
+	history := txn.History{Keeps: schema.HasHistory, Made: f.newVersions.add, Changing: f.marker.Note}
 	f.db.KeepHistory(keyspace.Inodes, history)
 	f.db.KeepHistory(keyspace.Lanes, history)
 	f.db.Expect(keyspace.Snapshots, schema.CheckSnapshot)

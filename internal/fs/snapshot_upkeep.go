@@ -3,11 +3,13 @@ package fs
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"shoal/internal/fs/schema"
+	"shoal/internal/job"
 	"shoal/internal/keyspace"
-	"shoal/internal/parallel"
+	"shoal/internal/txn"
 )
 
 // TendSnapshots finishes the commands that were interrupted, and frees what deleted snapshots have held.
@@ -51,17 +53,37 @@ func (f *FS) notedSnapshots(ctx context.Context) (ids []Ino, _ error) {
 	}
 }
 
-// trimNoted trims wherever a snapshot that has gone has held versions, and deletes its notes.
+// trimNoted trims wherever a snapshot that has gone has held versions, and deletes its notes. Those are the items of its job.
 func (f *FS) trimNoted(ctx context.Context, id Ino) error {
 	prefix := schema.NotesPrefix(id)
-	return f.inBatches(ctx, f.db.Scan, prefix, keyspace.End(prefix), func(keys [][]byte) error {
-		err := parallel.Each(keys, maxTrimsAtOnce, func(key []byte) error {
+	_, err := f.jobs.Do(ctx, job.Job{
+		Kind: TrimJob, Spec: prefix, Subject: func() string { return fmt.Sprintf("<snapshot %#x>", uint64(id)) },
+		Start: job.KeyRange{From: prefix, To: keyspace.End(prefix)}.Cursor(), Step: f.trimSomeNoted,
+	})
+	if err == nil {
+		err = ignoring(f.db.MergeEmpty(ctx, prefix, keyspace.End(prefix)), txn.ErrFull)
+	}
+	return ignoring(translate(err), job.ErrCancelled)
+}
+
+// openTrim is a job.Opener.
+func (f *FS) openTrim(context.Context, []byte) (job.Step, error) { return f.trimSomeNoted, nil }
+
+func (f *FS) trimSomeNoted(ctx context.Context, s *job.Slice, cursor []byte) (job.Progress, error) {
+	// The files of a neighbourhood have about four leaves, which are read and then changed.
+	const costOfNote = 8 * job.ChangeCost
+	return s.StepThroughKeys(ctx, cursor, maxTrimsAtOnce, func(notes []txn.Record) (job.Counts, error) {
+		var keys [][]byte
+		for _, note := range notes {
+			keys = append(keys, note.Key)
+		}
+		err := job.Each(ctx, s, keys, costOfNote, func(key []byte) error {
 			_, neighbourhood := schema.ParseNoteKey(key)
 			return ignoring(f.trimNeighbourhood(ctx, neighbourhood), ErrDamaged) // That is for fsck to report.
 		})
 		if err != nil {
-			return err
+			return job.Counts{}, err
 		}
-		return f.deleteAll(ctx, keys)
+		return job.Counts{Items: int64(len(keys))}, f.deleteAll(ctx, keys)
 	})
 }

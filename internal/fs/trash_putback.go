@@ -273,6 +273,7 @@ func (f *FS) relink(ctx context.Context, past *schema.Inode, dir Ino, name strin
 			n.SetFlag(schema.WasTreeTop, past.Is(schema.RemovedTreeTop) || (past.Is(schema.WasTreeTop) && past.Is(schema.InRemovedTree)))
 			n.Parent, n.Name, n.Dying = dir, []byte(name), 0
 			n.MarkLinked()
+			f.hintAtName(n, dir, name)
 			return nil
 		})
 		m.setName(s, schema.Entry{Link: past.Link()})

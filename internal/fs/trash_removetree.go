@@ -10,14 +10,13 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"shoal/internal/codec"
 	"shoal/internal/fs/schema"
+	"shoal/internal/job"
 	"shoal/internal/keyspace"
 	"shoal/internal/pace"
-	"shoal/internal/parallel"
 	"shoal/internal/project"
 	"shoal/internal/txn"
 )
@@ -234,7 +233,7 @@ var (
 )
 
 // FinishRemoval takes a removed tree apart. It may be stopped at any point, and several
-// sessions may do it at once.
+// sessions may do it at once. If its job is cancelled, what is left is put back.
 func (f *FS) FinishRemoval(ctx context.Context, top Ino) error {
 	return f.finishRemoval(ctx, top, false)
 }
@@ -251,17 +250,18 @@ func (f *FS) finishRemoval(ctx context.Context, top Ino, keepsNoLinks bool) erro
 		if err := f.adoptForTrash(ctx, top); err != nil {
 			return err
 		}
-		p := &removalPass{f: f, ctx: ctx, removal: decodeRemoval(top, value), deletes: make(chan struct{}, maxRemovalDeletes)}
+		p := &removalPass{f: f, removal: decodeRemoval(top, value)}
 		p.keepsNoLinks = keepsNoLinks
-		err = p.run()
+		done, err := p.run(ctx)
+		isCancelled := errors.Is(err, job.ErrCancelled)
 		switch {
 		case errors.Is(err, errRemovalEnded):
-		case !errors.Is(err, ErrNotEmpty):
+		case !errors.Is(err, ErrNotEmpty) && !isCancelled:
 			return err
-		case p.progressed.Load():
-		case p.lackedRoom.Load():
+		case done.Items > 0 && !isCancelled:
+		case done.Marks&lackedRoom != 0 && !isCancelled:
 			return errNoRoomForName // The tree stays removed, and is tried again later.
-		case p.refused.Load():
+		case done.Marks&wasRefused != 0 || isCancelled:
 			if err := f.putBack(ctx, p.removal); !errors.Is(err, errRemovalEnded) {
 				return err
 			}
@@ -272,82 +272,115 @@ func (f *FS) finishRemoval(ctx context.Context, top Ino, keepsNoLinks bool) erro
 	}
 }
 
+// A removalPass is one walk over a removed tree, which deletes all that it may. It is a job, whose items are the deletes.
+type removalPass struct {
+	f *FS
+	*removal
+}
+
+// These are its marks.
 const (
-	// maxRemovalDeletes bounds the deletes in progress in one tree. While the session's
-	// clients are waiting, each is followed by a rest that is removalYield times as long.
-	maxRemovalDeletes = 128
-	removalYield      = 3
+	wasRefused = 1 << iota
+	lackedRoom
 )
 
-// A removalPass is one walk over a removed tree, which deletes all that it may.
-type removalPass struct {
-	f   *FS
-	ctx context.Context
-	*removal
-	deletes                         chan struct{} // a semaphore
-	progressed, refused, lackedRoom atomic.Bool
-}
-
 // run returns ErrNotEmpty if anything is left.
-func (p *removalPass) run() error {
-	w := p.f.newWalker(p.ctx, p.by)
-	w.enter, w.leave, w.unlisted = p.enter, p.delete, p.note
-	w.files = func(dir Ino, files []DirEntry) error {
-		if err := p.f.measureIfDue(p.ctx); err != nil {
-			return err
-		}
-		return parallel.Each(files, maxRemovalDeletes, func(e DirEntry) error { return p.delete(dir, e) })
+func (p *removalPass) run(ctx context.Context) (job.Counts, error) {
+	spec := codec.Writer(nil).Word(uint64(p.top)).Int(int64(p.at)).Byte(0)
+	if p.keepsNoLinks {
+		spec[len(spec)-1] = 1
 	}
-	if err := w.walk(p.top); err != nil {
-		return err
+	done, err := p.f.jobs.Do(ctx, job.Job{
+		Kind: RemovalJob, Spec: spec, Subject: p.f.subjectOf(ctx, p.top), Start: wholeTree(p.top).encode(), Step: p.walk().step,
+	})
+	if err != nil {
+		return done.Counts, translate(err)
 	}
-	return p.deleteTop()
+	return done.Counts, p.deleteTop(ctx)
 }
 
-// note returns nil for a failure that leaves the rest of the pass worth doing.
-func (p *removalPass) note(err error) error {
+// openRemoval is a job.Opener.
+func (f *FS) openRemoval(ctx context.Context, spec []byte) (job.Step, error) {
+	r := codec.NewReader(spec)
+	top, at, keepsNoLinks := Ino(r.Word()), Time(r.Int()), r.Byte() == 1
+	value, err := f.db.Get(ctx, removalKey(top))
+	if err = cmp.Or(r.End(), err); err != nil {
+		return nil, err
+	}
+	if value == nil || decodeRemoval(top, value).at != at {
+		return job.NothingLeft, nil
+	}
+	p := &removalPass{f: f, removal: decodeRemoval(top, value)}
+	p.keepsNoLinks = keepsNoLinks
+	return p.walk().step, nil
+}
+
+func (p *removalPass) walk() *treeJob {
+	return &treeJob{
+		f: p.f, c: p.by, enter: p.enter, files: p.deleteFiles,
+		leave: func(ctx context.Context, v *dirVisit) error {
+			if v.depth == 0 {
+				return nil
+			}
+			return p.delete(ctx, v.parent, v.entry(), &v.counts)
+		},
+		unlisted: func(v *dirVisit, err error) error { return noteInRemoval(err, &v.counts) },
+	}
+}
+
+// noteInRemoval returns nil for a failure that leaves the rest of the pass worth doing.
+func noteInRemoval(err error, counts *job.Counts) error {
 	if errors.Is(err, errNoRoomForName) {
-		p.lackedRoom.Store(true)
+		counts.Marks |= lackedRoom
 		return nil
 	}
-	if err != nil && ignoring(err, ErrAccess, ErrNotOwner, errSpared, errTooDeep) == nil {
-		p.refused.Store(true)
+	if err != nil && ignoring(err, ErrAccess, ErrNotOwner, errSpared) == nil {
+		counts.Marks |= wasRefused
 		return nil
 	}
 	return ignoring(err, ErrNotFound, ErrStale, ErrNotEmpty)
 }
 
 // enter also flags a directory that markTreeRemoved has not reached, so that nobody lists it half emptied.
-func (p *removalPass) enter(parent Ino, dir DirEntry) (bool, error) {
+func (p *removalPass) enter(ctx context.Context, v *dirVisit) (bool, error) {
+	if v.depth == 0 {
+		return true, nil
+	}
 	var isFlagged bool
-	err := p.f.run(p.ctx, func(tx *txn.Tx) error {
-		isFlagged = watchInode(tx, dir.Ino, nil).Is(schema.InRemovedTree)
-		return cmp.Or(p.by.maySearch(tx, parent), p.check(tx, p.f.getSlot(tx, parent, dir.Name), dir))
+	err := p.f.run(ctx, func(tx *txn.Tx) error {
+		isFlagged = watchInode(tx, v.dir, nil).Is(schema.InRemovedTree)
+		return cmp.Or(p.by.maySearch(tx, v.parent), p.check(ctx, tx, p.f.getSlot(tx, v.parent, v.name), v.entry()))
 	})
 	if err == nil && !isFlagged {
-		_, err = p.f.flagAsInRemovedTree(p.ctx, dir.Ino)
+		_, err = p.f.flagAsInRemovedTree(ctx, v.dir)
 		err = ignoring(err, ErrNoSpace) // The deletes are what makes room.
 	}
-	return err == nil, p.note(err)
+	if err == nil && v.depth > maxWalkDepth {
+		v.counts.Marks |= wasRefused
+		return false, p.delete(ctx, v.parent, v.entry(), &v.counts) // It may be empty.
+	}
+	return err == nil, noteInRemoval(err, &v.counts)
 }
 
-func (p *removalPass) delete(dir Ino, e DirEntry) error {
-	p.deletes <- struct{}{}
-	defer func() { <-p.deletes }()
-	var err error
-	p.f.db.Foreground().Yielding(p.ctx, removalYield, func() {
-		_, err = p.f.remove(p.ctx, p.by, dir, e.Name, schema.Entry{}, func(tx *txn.Tx, s *slot) error { return p.check(tx, s, e) })
-	})
-	if err == nil {
-		p.progressed.Store(true)
+func (p *removalPass) deleteFiles(ctx context.Context, v *dirVisit, files []DirEntry) error {
+	if err := p.f.measureIfDue(ctx); err != nil {
+		return err
 	}
-	return p.note(err)
+	return v.changeEach(ctx, files, func(e DirEntry, counts *job.Counts) error { return p.delete(ctx, v.dir, e, counts) })
+}
+
+func (p *removalPass) delete(ctx context.Context, dir Ino, e DirEntry, counts *job.Counts) error {
+	_, err := p.f.remove(ctx, p.by, dir, e.Name, schema.Entry{}, func(tx *txn.Tx, s *slot) error { return p.check(ctx, tx, s, e) })
+	if err == nil {
+		counts.Items++
+	}
+	return noteInRemoval(err, counts)
 }
 
 // check makes tx depend on e being due to go.
 //
 // A session could pause after it has checked the top, and wake when the tree has been put back.
-func (p *removalPass) check(tx *txn.Tx, s *slot, e DirEntry) error {
+func (p *removalPass) check(ctx context.Context, tx *txn.Tx, s *slot, e DirEntry) error {
 	tx.HoldWatches()
 	top := watchInode(tx, p.top, func(past, current *schema.Inode) bool { return past.RemovedAt == current.RemovedAt })
 	switch {
@@ -369,7 +402,7 @@ func (p *removalPass) check(tx *txn.Tx, s *slot, e DirEntry) error {
 	case p.deadline != 0 && n.LastSaved() > p.deadline:
 		return errSpared
 	}
-	return p.f.requireSealed(p.ctx, &n)
+	return p.f.requireSealed(ctx, &n)
 }
 
 // end makes tx delete a removal's record, if that is still as it was read.
@@ -381,10 +414,10 @@ func (r *removal) end(tx *txn.Tx) error {
 	return nil
 }
 
-func (p *removalPass) deleteTop() error {
+func (p *removalPass) deleteTop(ctx context.Context) error {
 	var proof vacancy
 	var top schema.Inode
-	m := p.f.newMutation(p.ctx, Caller{})
+	m := p.f.newMutation(ctx, Caller{})
 	err := m.runDelete(func() error {
 		if err := p.end(m.Tx); err != nil {
 			return err
@@ -393,10 +426,10 @@ func (p *removalPass) deleteTop() error {
 		if !top.Is(schema.RemovedTreeTop) {
 			return nil // Only damage, or its repair, can leave a record like that.
 		}
-		if err := p.f.requireVacant(p.ctx, m.Tx, p.top, &proof); err != nil {
+		if err := p.f.requireVacant(ctx, m.Tx, p.top, &proof); err != nil {
 			return err
 		}
-		id := p.f.trashFor(p.ctx, m.Tx, &top, top.Project)
+		id := p.f.trashFor(ctx, m.Tx, &top, top.Project)
 		keep := wantsTrash(m.Tx, id)
 		editInode(m.Tx, p.top, func(n *schema.Inode) error {
 			n.Flags = n.Flags&^schema.RemovedTreeTop | schema.Trashed
@@ -410,7 +443,7 @@ func (p *removalPass) deleteTop() error {
 		return nil
 	})
 	if err == nil && top.Parent == Root && top.Is(schema.RemovedTreeTop) {
-		err = p.f.abortAll(p.ctx, p.top)
+		err = p.f.abortAll(ctx, p.top)
 	}
 	return err
 }
@@ -496,5 +529,5 @@ func (f *FS) adoptDetached(ctx context.Context, top, id Ino) error {
 	if err != nil {
 		return ignoring(err, ErrStale)
 	}
-	return f.Adopt(ctx, top)
+	return f.adopt(ctx, top, true) // Its removal cannot go on without this.
 }

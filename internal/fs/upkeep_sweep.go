@@ -213,7 +213,7 @@ func (f *FS) Sweep(ctx context.Context, m *cluster.Map, records []txn.Record) er
 		}
 		return nil
 	}, nil)
-	return cmp.Or(err, planErr, f.claimNamed(ctx, suspects, examine), f.ledger.Sweep(ctx, records), f.sweepPins(ctx, records), work.Wait())
+	return cmp.Or(err, planErr, f.claimNamed(ctx, suspects, examine), f.ledger.Sweep(ctx, records), f.sweepPins(ctx, records), f.sweepMarks(ctx, records), work.Wait())
 }
 
 // claimNamed claims those of a leaf's inodes that it finds under their first
@@ -263,7 +263,7 @@ func (f *FS) claimNamed(ctx context.Context, inodes []schema.Inode, other func(I
 			}
 			ino, _, _ := schema.ParseKey(named[i])
 			n := schema.DecodeInode(ino, old)
-			n.MarkLinked()
+			f.claim(&n)
 			return n.Encode(), nil
 		})
 		return nil
@@ -355,7 +355,7 @@ func (f *FS) sweepUnclaimed(ctx context.Context, n *schema.Inode) error {
 		return nil
 	}
 	return f.rewriteInode(ctx, n.Ino, func(n *schema.Inode) error { // so that no later sweep need look
-		n.MarkLinked()
+		f.claim(n)
 		return nil
 	})
 }

@@ -23,6 +23,7 @@ type scene struct {
 	*stack.World
 	*stack.Frontend
 	d, e, other, f fs.Ino
+	rotten         cell.Addr // the last page that rotPage spoiled
 }
 
 var (
@@ -117,9 +118,25 @@ func (s *scene) isolate(ino fs.Ino) (addr cell.Addr) {
 }
 
 func (s *scene) rotPage(a cell.Addr, copies int) {
+	s.rotten = a
 	m := s.Session.Map()
 	for _, x := range m.Groups[a.Group()].Members[:copies] {
 		s.Drive(m, x.Drive).Flip(fabric.Fast, m.Layout.SlabOffset(x.Slab)+int64(uint32(a))*cell.Size+cell.Size/2)
+	}
+}
+
+// rotAgainIfMended is for a page with one rotten copy, which a reader mends if it happens to choose that copy.
+func (s *scene) rotAgainIfMended() {
+	badCopies := func() int {
+		_, bad, err := s.DB.Cells().Audit(s.Context(), s.rotten)
+		s.Must(err)
+		return bad
+	}
+	if badCopies() == 0 {
+		s.rotPage(s.rotten, 1)
+	}
+	if first, second := badCopies(), badCopies(); first != 1 || second != 1 {
+		s.Fatalf("audits found %d bad copies and then %d, but should leave the one alone", first, second)
 	}
 }
 
@@ -209,8 +226,12 @@ func TestPlantedDamageIsFound(t *testing.T) {
 						w.Fatalf("%+v", report)
 					}
 				}
-				expectFound(s.check(false))
-				expectFound(s.check(false)) // the first look changed nothing
+				for range 2 { // The first look changes nothing, except as any reader would.
+					expectFound(s.check(false))
+					if c.fault == "bad-copy" {
+						s.rotAgainIfMended()
+					}
+				}
 
 				repaired := s.check(true)
 				if !c.repairable {

@@ -321,7 +321,7 @@ func (c *Checker) checkOtherRecords(ctx context.Context) error {
 			c.add(Problem{Severity: Damaged, Fault: badRecord, Detail: err.Error()})
 		}
 	}
-	for _, first := range []byte{keyspace.AccessKeys, keyspace.Settings, keyspace.Uploads, keyspace.Snapshots, keyspace.SnapshotNotes, keyspace.Pins, keyspace.Locks} {
+	for _, first := range []byte{keyspace.AccessKeys, keyspace.Settings, keyspace.ChangeMarks, keyspace.Uploads, keyspace.Snapshots, keyspace.SnapshotNotes, keyspace.Pins, keyspace.Locks, keyspace.WorkList, keyspace.Jobs} {
 		prefix := []byte{first}
 		err := c.DB.Salvage(ctx, prefix, keyspace.End(prefix), func(key, value []byte) bool {
 			if first == keyspace.AccessKeys { // The DB itself knows the other formats.
@@ -360,14 +360,11 @@ func (c *Checker) checkUsage(ctx context.Context, census *fs.Census) error {
 }
 
 func (c *Checker) checkData(ctx context.Context, census *fs.Census) error {
-	const unit = "segments of data"
-	c.reach(Progress{Unit: unit})
-	var problems []stripe.Problem
+	problems, err := c.checkSegments(ctx)
 	var files []fs.Ino
-	err := c.Data.Check(ctx, c.FS.Index(), func(p stripe.Problem) {
-		problems = append(problems, p)
+	for _, p := range problems {
 		files = append(files, fs.Ino(p.Piece.File))
-	}, func(done, of int) { c.reach(Progress{unit, done, of}) })
+	}
 
 	c.reach(Progress{Unit: "records, for the names of damaged files"})
 	shared, sharedErr := c.findSharedFaults(ctx, problems)

@@ -14,26 +14,6 @@ import (
 	"shoal/test/stack"
 )
 
-func TestADriveThatWasRolledBackByOneUpdateIsNotClean(t *testing.T) {
-	openbug.OnRequest(t, "LIMIT16", "with an old drive, the verdict is clean")
-	stack.Run(t, clustertest.Options{Seed: 1, Enclosures: 3, Drives: 3}, func(w *stack.World) {
-		s := newScene(w)
-		page := s.isolate(s.other)
-		m := s.Session.Map()
-		drive := w.Drive(m, m.Groups[page.Group()].Members[1].Drive)
-		time.Sleep(5 * time.Second)
-		old := drive.Snapshot()
-		_, err := s.SetAttr(w.Context(), root, s.other, fs.Change{Mode: new(uint32(0o700))})
-		w.Must(err)
-		drive.RollBack(old)
-		time.Sleep(5 * time.Second)
-		report, err := s.Fsck(w.Context(), false)
-		if w.Must(err); report.Verdict != fsck.Degraded {
-			w.Errorf("with an old drive, the verdict is %s", report.Verdict)
-		}
-	})
-}
-
 func TestEveryLinkOfADamagedFileIsNamed(t *testing.T) {
 	openbug.OnRequest(t, "RUDDER6", "fsck names only one of the two links")
 	stack.Run(t, clustertest.Options{Seed: 1}, func(w *stack.World) {

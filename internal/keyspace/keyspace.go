@@ -10,7 +10,9 @@ const (
 	Lingering     byte = 'g' // files without a name that may still be open, by session and time
 	HostNames     byte = 'h' // only earlier builds wrote and read these
 	Inodes        byte = 'i' // each inode, then its entries or extents
+	Jobs          byte = 'j' // long work that the front-ends share
 	Lanes         byte = 'l' // the entries of wide directories
+	ChangeMarks   byte = 'm' // where records have changed since each snapshot
 	DirtyZones    byte = 'n' // where each session may have changed a project's usage
 	Tallies       byte = 'o' // each project's usage, by range of inodes
 	Projects      byte = 'p' // each project's settings and total usage
@@ -22,7 +24,8 @@ const (
 	Snapshots     byte = 'v' // each project's snapshots, by name
 	SnapshotNotes byte = 'w' // where each snapshot holds old versions of records
 	Pins          byte = 'x' // the files that clones read from
-	Locks         byte = 'y' // clients' locks on files; last, so that a lease anchors what it guards
+	Locks         byte = 'y' // clients' locks on files; after all that a lease can guard, so that it anchors that
+	WorkList      byte = 'z' // where there will be garbage, by the time at which it can go
 )
 
 // End returns the least key above all those that start with prefix, which must

@@ -5,16 +5,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/changelog"
+	"shoal/internal/codec"
 	"shoal/internal/fs"
+	"shoal/internal/job"
+	"shoal/internal/pace"
 )
 
 const (
@@ -24,102 +26,84 @@ const (
 	// took, within these bounds. New rules are applied at once.
 	restFactor       = 100
 	minRest, maxRest = time.Minute, 12 * time.Hour
-	// slowestKey bounds what each unit of a walk's cost counts as having taken. The rest was
+	// slowestKey bounds what each key of a walk counts as having taken. The rest was
 	// spent waiting, as in an outage, and is no reason to stay away.
-	slowestKey = time.Millisecond
+	slowestKey = 10 * time.Millisecond
 
-	pageSize      = 500
-	deletesAtOnce = 16
-	// deleteCost is what trying to delete a key counts against the budget. Listing one counts 1.
-	deleteCost = 10
+	pageSize = 500
+	// While maxWalks buckets are under way, another waits for up to pollTime, and looks every turnPoll.
+	maxWalks = 16
+	turnPoll = 10 * time.Millisecond
 )
+
+// Job is the kind of a walk through a bucket. Its items are the objects that it has looked at.
+const Job job.Kind = "lifecycle"
 
 var outcomes = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "shoal_lifecycle_objects_total",
 	Help: "Objects that lifecycle rules have expired, or were not permitted to.",
 }, []string{"outcome"})
 
-// An Expirer applies the rules of all buckets. One is enough for a cluster.
+// An Expirer applies the rules of all buckets. One in a cluster is enough to begin the walks, in which those of all the front-ends take part.
 type Expirer struct {
 	FS *fs.FS
 	// Now reads the cluster's clock.
 	Now func() time.Time
-	// Pay waits until the budget allows for work that costs as much as listing so many keys.
-	Pay func(ctx context.Context, keys int) error
 	// Changes, if not nil, gets a line for each object that expires.
 	Changes *changelog.Log
 
-	walks  map[fs.Ino]*walk // by bucket
-	polled time.Time
+	walks   map[fs.Ino]*walk // by bucket
+	walkers sync.WaitGroup
+	// mu guards the rest, and the isUnderWay and due of each walk.
+	mu       sync.Mutex
+	underWay int
+	failure  error // the first since the last call of Failure
 }
 
-// A walk is the progress through one bucket, under one version of its rules.
+// A walk is the passes through one bucket, under one version of its rules.
 type walk struct {
 	setting fs.Setting
 	rules   Rules
-	due     time.Time // of the next page
+	bucket  string
 
-	// These are set while it is under way.
-	bucket   string
-	began    time.Time
-	cost     int      // see deleteCost
-	prefixes []string // that are left
-	after    string   // the last key seen under the first of them
-	failure  error    // of the first key that could not be expired
+	isUnderWay bool
+	due        time.Time
 }
 
-// Step takes each bucket that is due one page further, so that a large one does not hold
-// up the others. It returns how long there is nothing to do.
-func (e *Expirer) Step(ctx context.Context) (time.Duration, error) {
-	var failures error
-	if time.Since(e.polled) >= pollTime {
-		failures = e.poll(ctx)
-	}
-	pause := pollTime
-	for _, bucket := range slices.Sorted(maps.Keys(e.walks)) {
-		w := e.walks[bucket]
-		if w.bucket == "" {
-			continue
-		}
-		err := e.advance(ctx, w)
-		if err != nil || len(w.prefixes) == 0 {
-			worked := min(time.Since(w.began), time.Duration(w.cost)*slowestKey)
-			w.due = time.Now().Add(min(max(restFactor*worked, minRest), maxRest))
-			if err = unlessOvertaken(err); err != nil {
-				failures = errors.Join(failures, fmt.Errorf("bucket %s: %w", w.bucket, err))
-				w.due = time.Now().Add(minRest)
-			}
-			if w.failure != nil {
-				failures = errors.Join(failures, fmt.Errorf("bucket %s: %w", w.bucket, w.failure))
-			}
-			w.bucket = ""
-			continue
-		}
-		pause = 0
-	}
-	return pause, failures
-}
-
-// unlessOvertaken drops the errors that only say that somebody has changed something.
-func unlessOvertaken(err error) error {
-	for _, expected := range []error{fs.ErrChanged, fs.ErrNotFound, fs.ErrNoBucket, fs.ErrStale, fs.ErrThroughLink, fs.ErrNotAnObject, fs.ErrTooOld} {
-		if errors.Is(err, expected) {
-			return nil
-		}
-	}
-	return err
-}
-
-// poll learns of new rules, and begins the walks that are due.
-func (e *Expirer) poll(ctx context.Context) error {
-	e.polled = time.Now()
+// Begin learns of new rules, and begins the walks that are due. It is for one goroutine, and returns how long that may rest.
+func (e *Expirer) Begin(ctx context.Context) (time.Duration, error) {
 	settings, err := e.FS.Settings(ctx, fs.Lifecycle)
 	if err != nil {
-		return err
+		return pollTime, err
 	}
-	var undecodable error
+	due, undecodable := e.findDue(settings)
+	// A directory that has been moved out of the root is no bucket, and its rules lie dormant.
+	for cookie := uint64(0); len(due) > 0; {
+		page, err := e.FS.ReadDir(ctx, fs.Caller{}, fs.Root, cookie, pageSize)
+		if err != nil {
+			return pollTime, err
+		}
+		for _, entry := range page.Entries {
+			cookie = entry.Cookie
+			if w := due[entry.Ino]; w != nil {
+				if err := e.start(ctx, w, entry.Name); err != nil {
+					return pollTime, err
+				}
+				delete(due, entry.Ino)
+			}
+		}
+		if page.End {
+			break
+		}
+	}
+	return pollTime, undecodable
+}
+
+func (e *Expirer) findDue(settings []fs.Setting) (due map[fs.Ino]*walk, undecodable error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
 	walks := make(map[fs.Ino]*walk, len(settings))
-	due := make(map[fs.Ino]*walk)
+	due = make(map[fs.Ino]*walk)
 	for _, s := range settings {
 		w := e.walks[s.Bucket]
 		if w == nil || w.setting.Written != s.Written {
@@ -128,90 +112,140 @@ func (e *Expirer) poll(ctx context.Context) error {
 			w = &walk{setting: s, rules: rules}
 		}
 		walks[s.Bucket] = w
-		if w.bucket == "" && !time.Now().Before(w.due) {
+		if !w.isUnderWay && !time.Now().Before(w.due) {
 			due[s.Bucket] = w
+			w.due = time.Now().Add(minRest)
 		}
 	}
 	e.walks = walks
-	return errors.Join(undecodable, e.begin(ctx, due))
+	return due, undecodable
 }
 
-// begin finds the present names of buckets, and starts their walks. A directory that has
-// been moved out of the root is no bucket, and its rules lie dormant.
-func (e *Expirer) begin(ctx context.Context, due map[fs.Ino]*walk) error {
-	for _, w := range due {
-		w.due = time.Now().Add(minRest)
-	}
-	var cookie uint64
-	for len(due) > 0 {
-		page, err := e.FS.ReadDir(ctx, fs.Caller{}, fs.Root, cookie, pageSize)
-		if err != nil {
-			return err
-		}
-		for _, entry := range page.Entries {
-			cookie = entry.Cookie
-			if w := due[entry.Ino]; w != nil {
-				*w = walk{setting: w.setting, rules: w.rules, bucket: entry.Name, began: time.Now(), prefixes: w.rules.prefixes()}
-				delete(due, entry.Ino)
-			}
-		}
-		if err := e.Pay(ctx, len(page.Entries)); err != nil || page.End {
+// start waits for a turn, but only for so long that large buckets do not hold up the others for good.
+func (e *Expirer) start(ctx context.Context, w *walk, bucket string) error {
+	for waited := time.Duration(0); waited < pollTime && e.countUnderWay() >= maxWalks; waited += turnPoll {
+		if err := pace.Sleep(ctx, turnPoll); err != nil {
 			return err
 		}
 	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.underWay++
+	w.bucket = bucket
+	w.isUnderWay = true
+	e.walkers.Go(func() {
+		rest, err := e.walkOnce(ctx, w)
+		if err = unlessOvertaken(err); err != nil {
+			e.fail(w, err)
+			rest = minRest
+		}
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.underWay--
+		w.isUnderWay = false
+		w.due = time.Now().Add(rest)
+	})
 	return nil
 }
 
-// advance expires what is due in the walk's next page, and after the last one the uploads.
-func (e *Expirer) advance(ctx context.Context, w *walk) error {
-	if len(w.prefixes) > 0 {
-		if err := e.expirePage(ctx, w); err != nil {
-			return err
-		}
+func (e *Expirer) countUnderWay() int {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.underWay
+}
+
+// Wait returns once the walks that Begin has begun are over.
+func (e *Expirer) Wait() { e.walkers.Wait() }
+
+// Failure returns the first since its last call, in any walk that this expirer has taken part in.
+func (e *Expirer) Failure() error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	err := e.failure
+	e.failure = nil
+	return err
+}
+
+func (e *Expirer) fail(w *walk, err error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.failure = cmp.Or(e.failure, fmt.Errorf("bucket %s: %w", w.bucket, err))
+}
+
+// walkOnce expires a bucket's objects, and then its uploads. It returns how long to stay away.
+func (e *Expirer) walkOnce(ctx context.Context, w *walk) (time.Duration, error) {
+	began := time.Now()
+	var done job.Result
+	var err error
+	if slices.ContainsFunc(w.rules, Rule.expiresAny) {
+		done, err = e.FS.Jobs().Do(ctx, job.Job{
+			Kind: Job, Spec: codec.Writer(nil).Word(uint64(w.setting.Bucket)).Int(int64(w.setting.Written)).String(w.bucket),
+			Subject: func() string { return "/" + w.bucket }, Start: fs.WholeBucket(w.setting.Bucket), Step: e.stepUnder(w.setting, w.bucket),
+		})
 	}
-	abortsUploads := slices.ContainsFunc(w.rules, func(r Rule) bool { return r.UploadDays > 0 })
-	if len(w.prefixes) > 0 || !abortsUploads {
-		return nil
+	if err == nil && slices.ContainsFunc(w.rules, func(r Rule) bool { return r.UploadDays > 0 }) {
+		err = e.FS.ExpireUploads(ctx, w.setting, func(u fs.Upload) bool {
+			done.Items++
+			isDue := slices.ContainsFunc(w.rules, func(r Rule) bool { return r.aborts(u, e.Now()) })
+			if isDue {
+				return job.Pay(ctx, job.ChangeCost) == nil
+			}
+			_ = job.Pay(ctx, 1) // The scan watches ctx.
+			return false
+		})
 	}
-	return e.FS.ExpireUploads(ctx, w.setting, func(u fs.Upload) bool {
-		isDue := slices.ContainsFunc(w.rules, func(r Rule) bool { return r.aborts(u, e.Now()) })
-		if isDue {
-			return e.pay(ctx, w, deleteCost) == nil
+	worked := min(time.Since(began), time.Duration(done.Items)*slowestKey)
+	return min(max(restFactor*worked, minRest), maxRest), err
+}
+
+// Open is the job.Opener of Job.
+func (e *Expirer) Open(_ context.Context, spec []byte) (job.Step, error) {
+	r := codec.NewReader(spec)
+	setting := fs.Setting{Kind: fs.Lifecycle, Bucket: fs.Ino(r.Word()), Written: fs.Time(r.Int())}
+	return e.stepUnder(setting, string(r.Bytes())), r.End()
+}
+
+// stepUnder reads the rules for each step, so that a walk ends as soon as they have been changed.
+func (e *Expirer) stepUnder(version fs.Setting, bucket string) job.Step {
+	return func(ctx context.Context, s *job.Slice, cursor []byte) (job.Progress, error) {
+		setting, err := e.FS.SettingOf(ctx, version.Bucket, version.Kind)
+		if err != nil || setting.Written != version.Written {
+			return job.Progress{}, err
 		}
-		_ = e.pay(ctx, w, 1) // The scan watches ctx.
-		return false
+		rules, err := Decode(setting.Content)
+		if err != nil {
+			return job.Progress{}, err
+		}
+		w := &walk{setting: setting, rules: rules, bucket: bucket}
+		visit := func(ctx context.Context, s *job.Slice, objects []fs.Listed) (job.Counts, error) {
+			return e.expireSome(ctx, s, w, objects)
+		}
+		return e.FS.StepOf(fs.ObjectWalk{Wants: rules.mayReach, Visit: visit})(ctx, s, cursor)
+	}
+}
+
+func (e *Expirer) expireSome(ctx context.Context, s *job.Slice, w *walk, objects []fs.Listed) (job.Counts, error) {
+	counts := job.Counts{Items: int64(len(objects))}
+	objects = slices.DeleteFunc(objects, func(listed fs.Listed) bool {
+		return !slices.ContainsFunc(w.rules, func(r Rule) bool { return r.mayExpire(listed.Key, listed.Object, e.Now()) })
+	})
+	return counts, job.Each(ctx, s, objects, job.ChangeCost, func(listed fs.Listed) error {
+		// The walk goes on. If it began again, a key that always fails would shield all that follow it.
+		if err := e.expire(ctx, w, listed.Key); err != nil && ctx.Err() == nil {
+			e.fail(w, err)
+		}
+		return context.Cause(ctx)
 	})
 }
 
-func (e *Expirer) expirePage(ctx context.Context, w *walk) error {
-	// Root lists, so that one private directory does not end the walk. Only the owner's rights delete.
-	query := fs.Query{Prefix: w.prefixes[0], After: w.after, Limit: pageSize, SkipLinks: true}
-	page, more, err := e.FS.List(ctx, fs.Caller{}, w.bucket, query)
-	if err != nil && !errors.Is(err, fs.ErrNoSnapshot) { // Nothing in a snapshot expires.
-		return err
-	}
-	cost := len(page)
-	var deletes errgroup.Group
-	deletes.SetLimit(deletesAtOnce)
-	for _, listed := range page {
-		if slices.ContainsFunc(w.rules, func(r Rule) bool { return r.mayExpire(listed.Key, listed.Object, e.Now()) }) {
-			cost += deleteCost
-			deletes.Go(func() error { return e.expire(ctx, w, listed.Key) })
+// unlessOvertaken drops the errors that only say that somebody has changed something.
+func unlessOvertaken(err error) error {
+	for _, expected := range []error{fs.ErrChanged, fs.ErrNotFound, fs.ErrNoBucket, fs.ErrStale, fs.ErrThroughLink, fs.ErrNotAnObject, fs.ErrTooOld, job.ErrCancelled} {
+		if errors.Is(err, expected) {
+			return nil
 		}
 	}
-	if more {
-		w.after = page[len(page)-1].Key
-	} else {
-		w.prefixes, w.after = w.prefixes[1:], ""
-	}
-	// The walk goes on. If it began again, a key that always fails would shield all that follow it.
-	w.failure = cmp.Or(w.failure, deletes.Wait())
-	return e.pay(ctx, w, cost)
-}
-
-func (e *Expirer) pay(ctx context.Context, w *walk, cost int) error {
-	w.cost += cost
-	return e.Pay(ctx, cost)
+	return err
 }
 
 func (e *Expirer) expire(ctx context.Context, w *walk, key string) error {

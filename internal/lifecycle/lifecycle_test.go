@@ -1,10 +1,11 @@
 package lifecycle_test
 
 import (
-	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -83,15 +84,10 @@ func (s *scene) expect(keys string) {
 
 // walk applies the rules once through f, as if it were so much later.
 func (s *scene) walk(f *stack.Frontend, later time.Duration) error {
-	e := &lifecycle.Expirer{
-		FS: f.FS, Now: func() time.Time { return time.Now().Add(later) }, Pay: func(context.Context, int) error { return nil },
-		Changes: s.changes,
-	}
-	for {
-		if pause, err := e.Step(s.Context()); pause > 0 || err != nil {
-			return err
-		}
-	}
+	e := &lifecycle.Expirer{FS: f.FS, Now: func() time.Time { return time.Now().Add(later) }, Changes: s.changes}
+	_, err := e.Begin(s.Context())
+	e.Wait()
+	return errors.Join(err, e.Failure())
 }
 
 func TestWhatExpires(t *testing.T) {
@@ -244,6 +240,7 @@ func TestUpkeepAppliesRulesWithinItsBudget(t *testing.T) {
 		}
 		s.put(owner, "keep", "x")
 		s.setRules(lifecycle.Rule{Enabled: true, Prefix: "old/", Date: time.Now().Truncate(day)})
+		s.DB.Foreground().Begin() // The budget holds while a client waits.
 		s.WithUpkeep()
 		for len(strings.Fields(s.keys())) > objects {
 			time.Sleep(10 * time.Millisecond)
@@ -273,22 +270,19 @@ func TestUpkeepAppliesRulesWithinItsBudget(t *testing.T) {
 func TestAWalkThatWasHeldUpIsNoReasonForALongRest(t *testing.T) {
 	play(t, func(s *scene) {
 		s.setRules(lifecycle.Rule{ID: "r", Enabled: true, Days: 1})
-		payments := 0
-		e := &lifecycle.Expirer{FS: s.FS, Now: func() time.Time { return time.Now().Add(72 * time.Hour) }}
-		e.Pay = func(context.Context, int) error {
-			if payments++; payments == 2 { // that of the bucket's first page
+		s.put(owner, "first", "")
+		var holdUp sync.Once
+		e := &lifecycle.Expirer{FS: s.FS, Now: func() time.Time {
+			holdUp.Do(func() { // in the bucket's first page
 				time.Sleep(20 * time.Second)
 				s.put(owner, "later", "")
-			}
-			return nil
-		}
+			})
+			return time.Now().Add(72 * time.Hour)
+		}}
 		for end := time.Now().Add(2 * time.Minute); time.Now().Before(end); {
-			pause, err := e.Step(s.Context())
-			s.Must(err)
+			pause, err := e.Begin(s.Context())
+			s.Must(errors.Join(err, e.Failure()))
 			time.Sleep(pause)
-		}
-		if payments < 4 {
-			s.Errorf("it has paid %d times, which is for fewer than two walks", payments)
 		}
 		s.expect("")
 	})

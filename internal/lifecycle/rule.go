@@ -176,19 +176,12 @@ func readRule(r *codec.Reader) Rule {
 	return rule
 }
 
-// prefixes returns the prefixes under which objects may expire, none of them within another.
-func (rules Rules) prefixes() (prefixes []string) {
-	for _, r := range rules {
-		if r.Enabled && r.ExpiresObjects() {
-			prefixes = append(prefixes, r.Prefix)
-		}
-	}
-	slices.Sort(prefixes)
-	var outermost []string
-	for _, p := range prefixes {
-		if n := len(outermost); n == 0 || !strings.HasPrefix(p, outermost[n-1]) {
-			outermost = append(outermost, p)
-		}
-	}
-	return outermost
+// mayReach reports whether an object with the given key may expire, or if that ends with a slash, any below it.
+func (rules Rules) mayReach(key string) bool {
+	return slices.ContainsFunc(rules, func(r Rule) bool {
+		leadsToPrefix := strings.HasSuffix(key, "/") && strings.HasPrefix(r.Prefix, key)
+		return r.expiresAny() && (leadsToPrefix || strings.HasPrefix(key, r.Prefix))
+	})
 }
+
+func (r Rule) expiresAny() bool { return r.Enabled && r.ExpiresObjects() }

@@ -31,8 +31,6 @@ const (
 	pollInterval = 10 * time.Millisecond
 	// startTimeout bounds the start of one node, and formatting.
 	startTimeout = 45 * time.Second
-	// concurrentJoins bounds the front-ends that contend for the map at once.
-	concurrentJoins = 4
 )
 
 // Options configure a cluster. Zero values mean what Dir has recorded, or else the defaults.
@@ -141,7 +139,7 @@ func isAllCopied(file *clusterfile.Cluster) bool {
 
 func (c *Cluster) start(ctx context.Context, p *plan, o *Options) error {
 	for _, tier := range [][]*Node{c.Enclosures, slices.Concat(c.Servers...)} {
-		if err := startAll(ctx, tier, len(tier)); err != nil {
+		if err := startAll(ctx, tier); err != nil {
 			return err
 		}
 	}
@@ -150,7 +148,7 @@ func (c *Cluster) start(ctx context.Context, p *plan, o *Options) error {
 			return err
 		}
 	}
-	if err := startAll(ctx, c.Frontends, concurrentJoins); err != nil {
+	if err := startAll(ctx, c.Frontends); err != nil {
 		return fmt.Errorf("%w; with --frontends 0 the enclosures run alone, for 'shoal status' to look at", err)
 	}
 	for _, n := range c.Nodes() {
@@ -177,16 +175,10 @@ func (c *Cluster) Stop() {
 	closeAll(c.held)
 }
 
-func startAll(ctx context.Context, nodes []*Node, atOnce int) error {
+func startAll(ctx context.Context, nodes []*Node) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(atOnce)
 	for _, n := range nodes {
-		group.Go(func() error {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			return n.Start(ctx)
-		})
+		group.Go(func() error { return n.Start(ctx) })
 	}
 	return group.Wait()
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"shoal/internal/cell"
 	"shoal/internal/pace"
 	"shoal/internal/txn"
 )
@@ -26,12 +27,18 @@ const (
 	chargePeriod   = time.Minute
 	// maxDebtors bounds the requests of one address that wait. Others are told to try again.
 	maxDebtors = 64
+	// An address can keep alive what it has saved up, and what it earns during this.
+	accountSpan = accountLifetime + sweepInterval
+	// Through all the front-ends together, that is at most one part in roomOneIn of the metadata,
+	// unless the metadata is so small that one front-end's pace gives more.
+	roomOneIn = 8
 	// rebootCost is about the size of the stamp that the report of a reboot leaves.
 	rebootCost = 64
 )
 
 type allowances struct {
-	bytesPerSecond int // accountBytesPerSecond, unless a test has changed it
+	bytesPerSecond int   // accountBytesPerSecond, unless a test has changed it
+	roomOneIn      int64 // likewise
 
 	mu sync.Mutex
 	// earned is when each address will have earned all that it has spent.
@@ -49,7 +56,25 @@ func costOf(old, next []byte) int {
 	return max(len(next)-len(old), 0)
 }
 
-func (a *allowances) charge(address string, bytes int) {
+// charge notes what an address has stored. It may be doing the same through every other front-end.
+func (m *Manager) charge(address string, bytes int) {
+	if bytes == 0 {
+		return
+	}
+	clusterMap, frontends := m.session.Map(), 0
+	for _, s := range clusterMap.Sessions {
+		if !s.Tool {
+			frontends++
+		}
+	}
+	alone := m.allowances.bytesPerSecond
+	room := cell.Count(clusterMap) * cell.Size / m.allowances.roomOneIn
+	together := max(alone, int(room/int64((accountSpan+allowanceBurst)/time.Second)))
+	bytesPerSecond := min(alone, max(together/max(frontends, 1), 1))
+	m.allowances.spend(address, time.Duration(bytes)*time.Second/time.Duration(bytesPerSecond))
+}
+
+func (a *allowances) spend(address string, earningTime time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now := time.Now()
@@ -61,7 +86,7 @@ func (a *allowances) charge(address string, bytes int) {
 	if earned.Before(now) {
 		earned = now
 	}
-	a.earned[address] = earned.Add(time.Duration(bytes) * time.Second / time.Duration(a.bytesPerSecond))
+	a.earned[address] = earned.Add(earningTime)
 }
 
 // await returns once an address has paid off the debt that it has now.
@@ -91,6 +116,6 @@ func (m *Manager) AdmitReboot(ctx context.Context, address string) error {
 	if err := m.allowances.await(ctx, address); err != nil {
 		return err
 	}
-	m.allowances.charge(address, rebootCost)
+	m.charge(address, rebootCost)
 	return nil
 }

@@ -102,7 +102,7 @@ func Open(s *cluster.Session, db *txn.DB, hasRoom func() bool) *Manager {
 	return &Manager{
 		session: s, db: db, hasRoom: hasRoom, queues: newQueues(), turns: turns{byAccount: map[string]*turn{}},
 		shares:     shares{limit: MaxBytesPerAddress, grown: map[string]int{}},
-		allowances: allowances{bytesPerSecond: accountBytesPerSecond, earned: map[string]time.Time{}, debtors: map[string]int{}},
+		allowances: allowances{bytesPerSecond: accountBytesPerSecond, roomOneIn: roomOneIn, earned: map[string]time.Time{}, debtors: map[string]int{}},
 
 		knownSenders: newKnownSenders(),
 	}
@@ -227,7 +227,7 @@ func (m *Manager) answer(ctx context.Context, r Request, want Lock, decide func(
 		tx.Put(key, next)
 		return nil
 	})
-	m.allowances.charge(want.Address, cost) // even after an error, whose change may have been made
+	m.charge(want.Address, cost) // even after an error, whose change may have been made
 	if err != nil {
 		return false, translate(err)
 	}

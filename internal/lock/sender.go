@@ -132,7 +132,7 @@ func (m *Manager) listSender(ctx context.Context, want Lock, from Origin, knownI
 		tx.Put(key, list.encode())
 		return nil
 	})
-	m.allowances.charge(want.Address, cost)
+	m.charge(want.Address, cost)
 	return current, isListed, err
 }
 

@@ -90,8 +90,13 @@ func (fs *fileSystem) leadsTo(n *node, path string) bool {
 
 // inodeAt has the kernel ask no file system. isOwn says that the path leads into this mount.
 func (fs *fileSystem) inodeAt(path string) (ino uint64, isOwn bool) {
+	return fs.inodeOf(unix.AT_FDCWD, path)
+}
+
+// inodeOf is inodeAt for a path from a descriptor, which may be empty.
+func (fs *fileSystem) inodeOf(descriptor int, path string) (ino uint64, isOwn bool) {
 	var stat unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
+	err := unix.Statx(descriptor, path, unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
 	return stat.Ino, err == nil && unix.Mkdev(stat.Dev_major, stat.Dev_minor) == fs.device.Load()
 }
 

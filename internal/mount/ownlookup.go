@@ -171,6 +171,11 @@ func (r *request) answerOwnLookup(name string, out *fuse.EntryOut) error {
 	if n == nil {
 		return nfsclient.ErrNoEnt
 	}
+	if r.isOfSaver() {
+		out.NodeId = n.id()
+		r.fs.fillIgnoredAttr(n, &out.Attr)
+		return nil
+	}
 	releaseWrites := n.releaseWrites.Load()
 	askedAt := time.Now()
 	attr, err := r.fs.refresh(r.ctx, n)
@@ -188,7 +193,7 @@ func (r *request) answerOwnLookup(name string, out *fuse.EntryOut) error {
 // withoutConnection makes a system call on a thread that has no descriptor of /dev/fuse. A thread that waits for a reply
 // cannot be killed. If it kept the connection open after the mount's death, it and every other caller would wait for ever.
 func withoutConnection(call func() error) error {
-	connections, err := fuseDescriptors()
+	descriptors, err := connections()
 	if err != nil {
 		return err
 	}
@@ -196,7 +201,7 @@ func withoutConnection(call func() error) error {
 		if err := unix.Unshare(unix.CLONE_FILES); err != nil {
 			return err
 		}
-		for _, descriptor := range connections {
+		for _, descriptor := range descriptors {
 			unix.Close(descriptor)
 		}
 		return call()

@@ -1,10 +1,12 @@
 package nfs
 
 import (
+	"context"
 	"hash/maphash"
 
 	"shoal/internal/fair"
 	"shoal/internal/nfs/rpc"
+	"shoal/internal/project"
 )
 
 var clueSeed = maphash.MakeSeed()
@@ -25,10 +27,25 @@ func (s *Server) queue(h rpc.Head) *fair.Ticket {
 		work.Bytes = int64(count)
 	}
 	habit := [...]uint64{h.Connection, uint64(h.UID), uint64(h.Procedure)}
-	return s.scheduler.Queue(fair.Request{
+	ticket := s.scheduler.Queue(fair.Request{
 		Owner: fair.Owner{UID: h.UID},
 		Clues: fair.Clues{Object: maphash.Bytes(clueSeed, handle), Habit: maphash.Comparable(clueSeed, habit)},
 		Work:  work,
+	})
+	if ticket.IsHeldOnAGuess() {
+		s.checkGuess(ticket, handle)
+	}
+	return ticket
+}
+
+func (s *Server) checkGuess(ticket *fair.Ticket, sealed []byte) {
+	h, err := s.sealer.open(sealed, new(sealScratch))
+	if err != nil {
+		return
+	}
+	ticket.CheckGuess(func(ctx context.Context) (project.ID, error) {
+		attr, err := s.fs.GetAttrIn(ctx, h.realm, h.ino)
+		return project.ID(attr.Project), err
 	})
 }
 

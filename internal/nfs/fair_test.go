@@ -1,8 +1,10 @@
 package nfs
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"shoal/internal/fair"
 	nfs3 "shoal/internal/nfsclient"
@@ -32,4 +34,25 @@ func TestAMountsOwnCallsAreChargedToTheirProjectIfTheyServePrograms(t *testing.T
 	_, _, err := client.Clone(ctx, from, to, 0, 1)
 	refused(t, nfs3.ErrNotSupp)(nil, err) // The source is too small.
 	equal(t, isCharged.Load(), true)
+}
+
+func TestACallForANewFileDoesNotWaitForAnotherProjectsLimit(t *testing.T) {
+	c := newCluster(t)
+	limited := must(c.servers[1].fs.AddProject(ctx, "/limited", func(*project.Settings) {}))
+	c.servers[0].scheduler = fair.NewScheduler(fair.Options{
+		Processors: 1,
+		IsBusy:     func() bool { return false },
+		ShareOf: func(id project.ID) project.Share {
+			if id == limited.ID {
+				return project.Share{BytesPerSecond: 1}
+			}
+			return project.Share{}
+		},
+	})
+	client, other, root := c.mountTwice()
+	slow, free := createFile(other, must(other.Mount(ctx, "/limited")), "f", 0o666), createFile(other, root, "f", 0o666)
+	must(client.Write(ctx, slow, 0, make([]byte, 4096), nfs3.FileSync)) // The project is now in debt for an hour.
+	patient, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	must(client.Write(patient, free, 0, []byte("free"), nfs3.FileSync))
 }

@@ -46,8 +46,16 @@ type handle struct {
 type mountTag uint64
 
 // newMountTag returns the tag for a client that is mounting.
+//
+// A program may give libnfs another machine name. It is then known by the NULL call with which it begins
+// each connection: that bears the user's credential, where Linux's bears none. Shoal's own clients
+// start their xids at random, and choose where to send a file's appends by its handle.
 func (s *Server) newMountTag(c *rpc.Call) mountTag {
-	if string(c.Credential.Machine) != "libnfs" {
+	const stampOfShoal = 0x5348434C // "SHCL", unless it is stampResends
+	stamp := c.Credential.Stamp
+	isLinuxOrShoal := stamp == 0 || stamp == stampOfShoal || stamp == stampResends
+	isLibnfs := string(c.Credential.Machine) == "libnfs" || (c.PingedAsUser && !isLinuxOrShoal)
+	if !isLibnfs {
 		return 0
 	}
 	return mountTag(rand.Uint64() | 1)

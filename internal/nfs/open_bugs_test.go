@@ -60,27 +60,6 @@ func TestACallThatIsResentFromAnotherAddressTakesEffectOnce(t *testing.T) {
 	}
 }
 
-func TestProcessesThatGiveLibnfsOneNameAreNotTakenForEachOther(t *testing.T) {
-	openbug.OnRequest(t, "EXPORT2", "the write was acked, but not made")
-	for name, machine := range map[string]string{"control": "libnfs", "a name of their own": "worker"} {
-		t.Run(name, func(t *testing.T) {
-			a, b, root := newCluster(t).mountTwice()
-			file := createFile(a, root, "file", 0o666)
-			cred, xid := nfs3.Cred{Machine: machine}, nfs3.NewXID()
-			writeAsProcess := func(c nfs3.Client) {
-				c = c.As(cred).WithXID(xid)
-				must(c.Write(ctx, must(c.Lookup(ctx, must(c.Mount(ctx, "/")), "file")).Handle, 0, []byte("1"), nfs3.FileSync))
-			}
-			writeAsProcess(a)
-			must(a.Write(ctx, file, 0, []byte("0"), nfs3.FileSync))
-			writeAsProcess(b)
-			if contents(a, file) != "1" {
-				t.Error("the write was acked, but not made")
-			}
-		})
-	}
-}
-
 // An older Linux truncates a file that it took for new only if its CREATE is refused.
 func TestMachinesOfOneNameAreEachToldOfAFileBehindANAT(t *testing.T) {
 	openbug.OnRequest(t, "EXPORT8", "the second machine is not told that the file has bytes")

@@ -47,11 +47,7 @@ func (r *request) readDirPlus(dir fs.Ino) error {
 	// Handles and attributes are given only to those who could look them up.
 	attrs := make([]fs.Attr, len(page.Entries))
 	if r.caller.May(page.Dir, fs.MayExecute) {
-		inos := make([]fs.Ino, len(page.Entries))
-		for i, e := range page.Entries {
-			inos[i] = e.Ino
-		}
-		if attrs, err = r.fs.GetAttrs(r.ctx, inos); err != nil {
+		if attrs, err = r.fs.AttrsOfPage(r.ctx, page); err != nil {
 			return err
 		}
 	}
@@ -76,10 +72,12 @@ func (r *request) listPage(dir fs.Ino, plus bool) (fs.DirPage, error) {
 		return fs.DirPage{}, err
 	}
 	room, perEntry := size-listingFrame, entryFrame
+	read := r.fs.ReadDir
 	if plus {
+		read = r.fs.ReadDirPlus
 		perEntry += entryPlus + kindIn(r.realm).size() + r.tag.size()
 	}
-	page, err := r.fs.ReadDir(r.ctx, r.caller, dir, cookie, max(room/(perEntry+usualName), 1))
+	page, err := read(r.ctx, r.caller, dir, cookie, max(room/(perEntry+usualName), 1))
 	if err != nil {
 		return page, err
 	}

@@ -109,3 +109,26 @@ func TestAFrontendThatStopsInOrderKeepsItsLastAnswers(t *testing.T) {
 	equal(t, c.db.Scan(ctx, from, to, func(_, _ []byte) bool { kept++; return true }), nil)
 	equal(t, kept, 1)
 }
+
+// libnfs has the uptime for a stamp, and sends a NULL call before its MOUNT.
+func TestProcessesThatGiveLibnfsOneNameAreNotTakenForEachOther(t *testing.T) {
+	cluster := newCluster(t)
+	a, _, root := cluster.mountTwice()
+	file := createFile(a, root, "file", 0o666)
+	cred, xid := nfs3.Cred{Machine: "worker", Stamp: 12345}, nfs3.NewXID()
+	writeAsProcess := func(c nfs3.Client) {
+		c = c.As(cred).WithXID(xid)
+		must(c.Raw(ctx, nfs3.ProgramMount, mountNull, nil))
+		must(c.Write(ctx, must(c.Lookup(ctx, must(c.Mount(ctx, "/")), "file")).Handle, 0, []byte("1"), nfs3.FileSync))
+	}
+	writeAsProcess(cluster.dial(0, "127.0.0.1:40002"))
+	must(a.Write(ctx, file, 0, []byte("0"), nfs3.FileSync))
+	writeAsProcess(cluster.dial(1, "127.0.0.1:40003"))
+	equal(t, contents(a, file), "1")
+}
+
+// Linux before 5.1 has the uptime for a stamp too. With tags, it would cache a file once for each mount.
+func TestAnOldLinuxGetsOneHandleForAllItsMounts(t *testing.T) {
+	a, _, root := newCluster(t).mountTwice()
+	equal(t, string(must(a.As(nfs3.Cred{Machine: "node", Stamp: 12345}).Mount(ctx, "/"))), string(root))
+}

@@ -6,6 +6,7 @@
 package nfsclient
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
@@ -37,6 +38,8 @@ type Cred struct {
 	Resends bool
 	// IsLinux is for tests and benchmarks that play the part of Linux's own client.
 	IsLinux bool
+	// Stamp, unless zero, is for tests that play the part of some other client.
+	Stamp uint32
 }
 
 // stamp is a field of AUTH_SYS that other servers ignore. Shoal takes a 0 there for Linux.
@@ -48,7 +51,7 @@ func (c *Cred) stamp() uint32 {
 	case c.IsLinux:
 		return 0
 	}
-	return stampPlain
+	return cmp.Or(c.Stamp, stampPlain)
 }
 
 // Client issues procedures. It is a small value: copy it to vary a field.

@@ -86,7 +86,6 @@ func (r *replyReader) decode(call *Call) error {
 		flavour := r.u32()
 		if n := int(r.u32()); r.require(n <= maxAuthSize) {
 			r.fill(r.scratch[:xdr.Padded(n)])
-			call.IsAdvisedToLeave = flavour == verifierLeave
 			if flavour == verifierDates && n == readingSize {
 				call.reading = Date(binary.BigEndian.Uint64(r.scratch[:]))
 			}
@@ -121,6 +120,3 @@ func (r *replyReader) divertData(sink []byte) []byte {
 	}
 	return head
 }
-
-// verifierLeave is Shoal's own: see Call.IsAdvisedToLeave.
-const verifierLeave = 0x53484731 // "SHG1"

@@ -21,6 +21,16 @@ func Sleep(ctx context.Context, d time.Duration) error {
 	return context.Cause(ctx)
 }
 
+type backgroundKey struct{}
+
+// InBackground returns a context whose calls no client waits for, although they are made as a client's are.
+func InBackground(ctx context.Context) context.Context {
+	return context.WithValue(ctx, backgroundKey{}, true)
+}
+
+// IsBackground reports whether ctx comes from InBackground. Its calls must not count in a Foreground.
+func IsBackground(ctx context.Context) bool { return ctx.Value(backgroundKey{}) != nil }
+
 // A Foreground counts the calls that clients are waiting for. Its zero value is ready.
 type Foreground struct {
 	// ServedWithin, unless nil, returns how much of the last d was no outage. It is set before any use.
@@ -34,6 +44,12 @@ func (f *Foreground) Begin() { f.begun.Add(1) }
 
 // End goes with Begin.
 func (f *Foreground) End() { f.ended.Add(1) }
+
+// Waiting returns how many clients wait now.
+func (f *Foreground) Waiting() int {
+	ended := f.ended.Load()
+	return int(f.begun.Load() - ended)
+}
 
 // A Mark is a moment in the life of a Foreground.
 type Mark uint64

@@ -12,3 +12,17 @@ func Each[T any](items []T, limit int, do func(T) error) error {
 	}
 	return group.Wait()
 }
+
+// Map is Each, and returns the results in the order of their items.
+func Map[T, R any](items []T, limit int, do func(T) (R, error)) ([]R, error) {
+	results := make([]R, len(items))
+	var group errgroup.Group
+	group.SetLimit(limit)
+	for i, item := range items {
+		group.Go(func() (err error) {
+			results[i], err = do(item)
+			return err
+		})
+	}
+	return results, group.Wait()
+}

@@ -245,19 +245,19 @@ func (l *Ledger) put(ctx context.Context, key, value []byte) error {
 	})
 }
 
-// Inherit takes over the marks of evicted sessions, and counts their zones.
-func (l *Ledger) Inherit(ctx context.Context) error {
+// Inherit takes over the marks of evicted sessions, and counts their zones. It returns those.
+func (l *Ledger) Inherit(ctx context.Context) (zones []Span, _ error) {
 	marks, err := l.readMarks(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	m := l.session.Map()
 	marks = slices.DeleteFunc(marks, func(left mark) bool { return !m.Evicted(left.session) })
 	if len(marks) == 0 {
-		return nil
+		return nil, nil
 	}
 	if _, err := l.session.Seal(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	err = parallel.Each(marks, maxParallel, func(left mark) error {
 		if err := l.hold(left.zone); err != nil {
@@ -271,5 +271,9 @@ func (l *Ledger) Inherit(ctx context.Context) error {
 		}
 		return l.put(ctx, left.key(), nil)
 	})
-	return cmp.Or(l.Recount(ctx), err)
+	slices.SortFunc(marks, func(a, b mark) int { return cmp.Compare(a.zone, b.zone) })
+	for _, left := range marks {
+		zones = append(zones, left.zone.span())
+	}
+	return slices.Compact(zones), cmp.Or(l.Recount(ctx), err)
 }

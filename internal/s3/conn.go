@@ -100,7 +100,9 @@ func (w *wire) Read(p []byte) (int, error) {
 		return 0, errShed
 	}
 	w.memory.Receiving.Begin()
+	w.shed.AwaitClient()
 	n, err := w.in.Read(p)
+	w.shed.ClientHasMoved()
 	w.timer.Start()
 	isOverdue := !w.due.IsZero() && now.After(w.due)
 	w.memory.Receiving.End(!isOverdue && isProgress(w.received, n))
@@ -143,7 +145,9 @@ func (w *wire) Write(p []byte) (int, error) {
 		w.memory.Sending.Begin()
 		defer w.memory.Sending.End(isProgress(w.sent, len(p)))
 	}
+	w.shed.AwaitClient()
 	n, err := w.out.Write(p)
+	w.shed.ClientHasMoved()
 	w.timer.Start()
 	w.sent += int64(n)
 	w.shed.Count(n)

@@ -22,7 +22,7 @@ func (r *request) queue(key string, work fair.Work) *fair.Ticket {
 	if directory == "" { // The keys of many projects pass by a bucket's top.
 		place[2] = r.credential.ID
 	}
-	return r.scheduler.Queue(fair.Request{
+	ticket := r.scheduler.Queue(fair.Request{
 		Owner: fair.Owner{Key: r.credential.ID},
 		Clues: fair.Clues{
 			Object: maphash.Comparable(clueSeed, place),
@@ -30,6 +30,13 @@ func (r *request) queue(key string, work fair.Work) *fair.Ticket {
 		},
 		Work: work,
 	})
+	if ticket.IsHeldOnAGuess() {
+		ticket.CheckGuess(func(ctx context.Context) (project.ID, error) {
+			in, err := r.fs.ProjectAlong(ctx, r.bucket+"/"+directory)
+			return project.ID(in), err
+		})
+	}
+	return ticket
 }
 
 // takeFirstTurn waits until the request's job may have it served.

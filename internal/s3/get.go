@@ -103,18 +103,12 @@ func (r *request) selectPart(s *selection) error {
 		return errInvalidPart.saying("The object has no part %d.", number)
 	}
 	if s.object.Parts > 0 {
-		parts, err := r.fs.PartsOf(r.ctx, s.object)
+		part, start, err := r.fs.PartOf(r.ctx, s.object, number-1)
 		if err != nil {
 			return err
 		}
-		if number > len(parts) {
-			return fs.ErrChanged
-		}
-		for _, p := range parts[:number-1] {
-			s.offset += p.Size
-		}
-		s.length = parts[number-1].Size
-		s.content, _ = decodeTag(parts[number-1].Tag)
+		s.offset, s.length = start, part.Size
+		s.content, _ = decodeTag(part.Tag)
 	}
 	s.byPart, s.partial = true, s.length > 0
 	return nil
@@ -128,6 +122,7 @@ var errMustWait = errors.New("the download must wait for its turn")
 func (r *request) getObject() error {
 	downloading := price{flow.Downloads, fs.StreamMemory}
 	d := &download{request: r}
+	r.expectDownload()
 	_, body, err := r.fs.Get(r.ctx, r.caller, r.bucket, r.key, func(o fs.Object) (offset, length int64, err error) {
 		d.selected, err = r.selectFrom(o)
 		if err == nil {
@@ -151,8 +146,9 @@ func (r *request) getObject() error {
 	if body.Len() == 0 {
 		return r.respondWith(&d.selected)
 	}
+	finish := r.refuseAtOnce()
 	_, err = body.WriteTo(d)
-	return err
+	return finish(err)
 }
 
 // A download begins its response with the first of its bytes, so that a failure
@@ -163,6 +159,9 @@ type download struct {
 }
 
 func (d *download) Write(p []byte) (int, error) {
+	if d.transfer.keep(); d.transfer.isRefused() {
+		return 0, errShed // It must touch nothing else: see refuseAtOnce.
+	}
 	if err := d.reauthorize(); err != nil {
 		return 0, err
 	}

@@ -13,7 +13,8 @@ import (
 
 // A body that the front-end holds back is dated long before its end, since its client may have written
 // the rest, and given up, by then. That date can outlast the stamps that would show a newer change.
-// So an upload looks at its target's stamps meanwhile, as a long copy does.
+// So an upload looks at its target's stamps meanwhile, as a long copy does. It does so too
+// while it waits for its first turn, or for memory.
 //
 // The date is known only at the end. So a look that finds something newer refuses nothing: the
 // looks begin again from then, and vouch only for a date that is no earlier.
@@ -31,6 +32,31 @@ type lookout struct {
 	timer  *time.Timer
 	cancel context.CancelFunc
 	ended  sync.WaitGroup
+}
+
+// beginLookout starts the lookout of a request that uploads a body.
+func (r *request) beginLookout() {
+	switch r.operation.name {
+	case "PutObject":
+		r.lookout = startLookout(r.ctx, r.caller, func(ctx context.Context, c fs.Caller) error {
+			return r.fs.CheckPut(ctx, c, r.bucket, r.key)
+		})
+	case "UploadPart":
+		id, idErr := r.uploadIno()
+		number, numberErr := r.partNumber()
+		if idErr != nil || numberErr != nil {
+			return // It will be refused.
+		}
+		r.lookout = startLookout(r.ctx, r.caller, func(ctx context.Context, c fs.Caller) error {
+			return r.fs.CheckPart(ctx, c, r.bucket, r.key, id, number)
+		})
+	}
+}
+
+func (r *request) endLookout() {
+	if r.lookout != nil {
+		r.caller.Checked, r.lookout = r.lookout.end(r.caller), nil
+	}
 }
 
 // startLookout returns a lookout, whose end must be called.

@@ -70,22 +70,41 @@ func (r *request) pay(p price) error {
 	p = r.withStack(p)
 	r.timer.Pause() // the budget times those that it keeps waiting
 	defer r.timer.Start()
-	if err := r.memory.Acquire(r.ctx, p.share, p.bytes); err != nil {
+	account := r.currentAccount()
+	if err := account.Acquire(r.ctx, p.share, p.bytes); err != nil {
 		return err
 	}
-	r.paid = p
+	r.paid, r.account = p, account
 	return nil
 }
 
 // tryPay is pay for a request that has paid before, and must not wait now.
 func (r *request) tryPay(p price) bool {
 	p = r.withStack(p)
-	if !r.memory.TryAcquire(p.share, p.bytes) {
+	account := r.currentAccount()
+	if !account.TryAcquire(p.share, p.bytes) {
 		return false
 	}
 	r.refund()
-	r.paid = p
+	r.paid, r.account = p, account
 	return true
+}
+
+// currentAccount goes by the request's project if that has been found, and otherwise by a guess.
+func (r *request) currentAccount() flow.Account {
+	return r.memory.Under(r.turns.ticket.Limit(r.projectID()))
+}
+
+// payAsProject comes before a request reads a body that it will hold for long. If it has paid
+// on a wrong guess of its project, it pays again.
+func (r *request) payAsProject() error {
+	if r.projectID() == 0 || r.currentAccount() == r.account {
+		return nil
+	}
+	if err := r.pay(price{r.paid.share, r.paid.bytes - flow.StackCost}); err != nil {
+		return err
+	}
+	return r.reauthorize() // The wait can be long.
 }
 
 func (r *request) withStack(p price) price {
@@ -99,13 +118,13 @@ func (r *request) refundBlock() { r.keepOnly(0) }
 // keepOnly gives back all that the request has paid, but for its stack and so many bytes.
 func (r *request) keepOnly(bytes int64) {
 	unused := max(r.paid.bytes-flow.StackCost-bytes, 0)
-	r.memory.Release(r.paid.share, unused)
+	r.account.Release(r.paid.share, unused)
 	r.paid.bytes -= unused
 }
 
 func (r *request) refund() {
 	if r.paid.bytes > 0 {
-		r.memory.Release(r.paid.share, r.paid.bytes)
+		r.account.Release(r.paid.share, r.paid.bytes)
 		r.paid = price{}
 	}
 }

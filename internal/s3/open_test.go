@@ -1,7 +1,6 @@
 package s3_test
 
 import (
-	"sync"
 	"testing"
 	"time"
 
@@ -43,41 +42,4 @@ func TestNoTagIsAddedAtTheQuota(t *testing.T) {
 	must(r.a.fs.RefreshProjects(t.Context()))
 	const tags = "<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>"
 	r.want("QuotaExceeded", r.do(r.a, "PUT", "/bucket/k?tagging", tags))
-}
-
-func TestADownloadDoesNotWaitForAnotherProjectsLimit(t *testing.T) {
-	openbug.OnRequest(t, "SEXTANT1", `it has waited until the other project's limit was lifted`)
-	root := newRig(t)
-	root.put("limited/k", random(64<<20))
-	root.put("free/k", random(1<<20))
-	lift := root.limit("bucket/limited", project.Share{BytesPerSecond: 16 << 20})
-	reader := func() *rig { return root.as(root.newKey(0, map[string]access.Rights{bucket: access.Read})) }
-	keys, other := []*rig{reader(), reader()}, reader()
-	var readers sync.WaitGroup
-	defer readers.Wait()
-	defer lift()
-	for i := range 60 {
-		readers.Go(func() { keys[i%2].do(root.a, "GET", "/bucket/limited/k", "") })
-	}
-	root.await("downloads fill their share", func() bool { return root.a.budget.Used() > budget*9/32 })
-	root.a.shares.Store(project.ID(root.lookup("bucket/limited").Ino), oneByteASecond)
-	time.Sleep(3 * time.Second)
-
-	patience := time.AfterFunc(10*time.Second, lift)
-	other.want("200", other.do(root.a, "GET", "/bucket/free/k", ""))
-	if !patience.Stop() {
-		t.Error("it has waited until the other project's limit was lifted")
-	}
-}
-
-func TestAPutMayWaitLongForItsFirstTurn(t *testing.T) {
-	openbug.OnRequest(t, "SEXTANT3", `got SlowDown, want 200`)
-	r := newRig(t)
-	r.put("large", random(64<<10))
-	lift := r.limit(bucket, oneByteASecond)
-	r.exhaust(r, "/bucket/large")
-	put := r.sendAside("PUT", "/bucket/k", "content")
-	time.Sleep(116 * time.Second)
-	lift()
-	r.want("200", put())
 }

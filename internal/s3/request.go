@@ -42,6 +42,7 @@ type request struct {
 	subresource  string
 	operation    *operation
 	paid         price
+	account      flow.Account // to which it was paid
 
 	signature sigv4.Signature
 	// verifiedSecret is empty until the signature has been verified.
@@ -50,6 +51,8 @@ type request struct {
 	caller         fs.Caller
 	// lookedAtAttempt is when checkAttempt last looked, or else when the request began.
 	lookedAtAttempt time.Time
+
+	lookout *lookout // until an upload has its body
 
 	hasRun    bool // it was let in, and its operation was begun
 	responded bool

@@ -49,7 +49,7 @@ const (
 type rig struct {
 	*testing.T
 	cluster *clustertest.Cluster
-	a, b    *frontend // b speaks TLS, and only a sheds parts
+	a, b    *frontend // b speaks TLS, and only a sheds forcibly
 	root    access.Key
 }
 
@@ -124,7 +124,7 @@ func newFrontend(t *testing.T, c *clustertest.Cluster, secure bool) *frontend {
 	f := &frontend{session: session, keys: access.Open(db, []byte("the cluster's key")), budget: flow.NewBudget(budget)}
 	f.fs = must(fs.Open(t.Context(), session, db, stripe.Open(session, db)))
 	scheduler := fair.NewScheduler(fair.Options{Processors: 64, IsBusy: func() bool { return false }, ShareOf: f.shareOf})
-	handler := s3.NewHandler(s3.Options{FS: f.fs, Keys: f.keys, Budget: f.budget, Scheduler: scheduler, Domains: []string{domain}, ShedsParts: !secure, Logger: slog.New(slog.NewTextHandler(&f.log, nil))})
+	handler := s3.NewHandler(s3.Options{FS: f.fs, Keys: f.keys, Budget: f.budget, Scheduler: scheduler, Domains: []string{domain}, ShedsForcibly: !secure, Logger: slog.New(slog.NewTextHandler(&f.log, nil))})
 	f.server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		f.conn.Store(flow.ConnOf(r))
 		if pause := f.pause.Swap(nil); pause != nil {

@@ -92,3 +92,54 @@ func TestSheddingRefusesOnlyAFirstAttemptAtAPartAndOnlyIfAllowed(t *testing.T) {
 	}
 	r.wantContent("whole", content)
 }
+
+func TestSheddingRefusesADownloadOnlyIfAllowedAndNeverRedirectsIt(t *testing.T) {
+	// This boto3 takes a redirection for one to Amazon.
+	const named, boto, first = "Host: " + domain, "User-Agent: Boto3/1.24.59 Botocore/1.27.59", "Amz-Sdk-Request: attempt=1"
+	for name, c := range map[string]struct {
+		isForcible bool
+		headers    []string
+		outcome    string
+	}{
+		"boto3":                 {false, []string{named, boto, first}, "200"},
+		"boto3, forcibly":       {true, []string{named, boto, first}, "ServiceUnavailable"},
+		"its second attempt":    {true, []string{named, boto, "Amz-Sdk-Request: attempt=2"}, "200"},
+		"another SDK":           {false, []string{named, first}, "200"},
+		"another SDK, forcibly": {true, []string{named, first}, "ServiceUnavailable"},
+		"no SDK, forcibly":      {true, []string{named}, "200"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			content, f := random(1<<20), r.b
+			r.put("key", content)
+			if c.isForcible {
+				f = r.a
+			}
+			// The download waits for memory until its connection has been shed.
+			holder := f.budget.Join("key "+r.root.ID, func(error) {})
+			account, all := holder.Under(flow.Limit{}), f.budget.ClientLimit(flow.Downloads)
+			if err := account.Acquire(t.Context(), flow.Downloads, all); err != nil {
+				t.Fatal(err)
+			}
+			shedtest.ShedAll(t, &f.shedder)
+			go func() {
+				defer holder.Leave()
+				defer account.Release(flow.Downloads, all)
+				for t.Context().Err() == nil {
+					if conn, _ := f.conn.Load().(*flow.Conn); conn != nil && conn.Shed.IsLeaving() {
+						return
+					}
+					time.Sleep(time.Millisecond)
+				}
+			}()
+			response, err := f.client.Transport.RoundTrip(r.request(f, "GET", "/bucket/key", "", c.headers...))
+			got := replyOf(response, err)
+			if got.outcome != c.outcome || !response.Close || (c.outcome == "200" && got.body != content) {
+				t.Fatalf("it got %s: %+v", got.outcome, response)
+			}
+			if response.Header.Get("X-Amz-Bucket-Region") != "" {
+				t.Errorf("it got the headers %v", response.Header)
+			}
+		})
+	}
+}

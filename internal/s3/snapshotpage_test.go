@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"shoal/internal/project"
-	"shoal/test/openbug"
 )
 
 // pageAcrossTwoSnapshots lists the second page of a snapshot, before and after that has been made again.
@@ -39,12 +38,32 @@ func pageAcrossTwoSnapshots(r *rig, parameters string) {
 }
 
 func TestAListingByMarkersFailsIfItsSnapshotHasBeenMadeAgain(t *testing.T) {
-	for _, parameters := range []string{"&encoding-type=url", "&versions&encoding-type=url"} {
+	for _, parameters := range []string{"", "&versions", "&encoding-type=url", "&versions&encoding-type=url"} {
 		t.Run(parameters, func(t *testing.T) { pageAcrossTwoSnapshots(newRig(t), parameters) })
 	}
 }
 
-func TestAListingByPlainMarkersFailsIfItsSnapshotHasBeenMadeAgain(t *testing.T) {
-	openbug.OnRequest(t, "KIN8", "got 200, want NoSuchKey")
-	pageAcrossTwoSnapshots(newRig(t), "")
+func TestAKeyThatLooksLikeAMarkerIsListedOnce(t *testing.T) {
+	r := newRig(t)
+	keys := []string{"a", "a\tsnapshot=1", "b"}
+	for _, key := range keys {
+		r.put(url.PathEscape(key), "")
+	}
+	r.want("InvalidKey", r.do(r.a, "PUT", "/bucket/a%09//snapshot=1", ""))
+	for _, goesOnFromTheLastKey := range []bool{false, true} {
+		var marker string
+		for _, want := range keys {
+			var page struct {
+				NextMarker string
+				Contents   struct{ Key string }
+			}
+			must(0, xml.Unmarshal([]byte(r.want("200", r.do(r.a, "GET", "/bucket?max-keys=1&marker="+url.QueryEscape(marker), "")).body), &page))
+			if page.Contents.Key != want {
+				t.Errorf("got %q, want %q", page.Contents.Key, want)
+			}
+			if marker = page.NextMarker; goesOnFromTheLastKey {
+				marker = page.Contents.Key
+			}
+		}
+	}
 }

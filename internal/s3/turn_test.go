@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/access"
 	"shoal/internal/project"
+	"shoal/test/testtier"
 )
 
 // limit makes a project, which may use a share of front-end a. It returns a function that lifts the limit.
@@ -138,4 +139,44 @@ func TestPartsAreChargedToTheirProject(t *testing.T) {
 	id, _, _ = strings.Cut(id, "<")
 	root.want("200", root.do(root.a, "PUT", "/bucket/k?partNumber=1&uploadId="+id, "part"))
 	root.await("the project is charged", func() bool { return root.a.asked.Load() > 0 })
+}
+
+func TestADownloadDoesNotWaitForAnotherProjectsLimit(t *testing.T) {
+	testtier.Long(t)
+	root := newRig(t)
+	root.put("limited/k", random(64<<20))
+	root.put("free/k", random(1<<20))
+	lift := root.limit("bucket/limited", project.Share{BytesPerSecond: 16 << 20})
+	reader := func() *rig { return root.as(root.newKey(0, map[string]access.Rights{bucket: access.Read})) }
+	keys, other := []*rig{reader(), reader()}, reader()
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer lift()
+	for i := range 60 {
+		readers.Go(func() { keys[i%2].do(root.a, "GET", "/bucket/limited/k", "") })
+	}
+	allHaveBegun := time.Now().Add(6 * time.Second)
+	root.await("downloads take all that they can", func() bool { return root.a.budget.Used() > budget*9/32 || time.Now().After(allHaveBegun) })
+	root.a.shares.Store(project.ID(root.lookup("bucket/limited").Ino), oneByteASecond)
+	time.Sleep(3 * time.Second)
+
+	patience := time.AfterFunc(10*time.Second, lift)
+	other.want("200", other.do(root.a, "GET", "/bucket/free/k", ""))
+	if !patience.Stop() {
+		t.Error("it has waited until the other project's limit was lifted")
+	}
+}
+
+// The key's last GET in the bucket was in the limited project, and the front-end has not seen the other directory.
+func TestAGetInANewDirectoryDoesNotWaitForAnotherProjectsLimit(t *testing.T) {
+	r := newRig(t)
+	r.put("limited/large", random(64<<10))
+	r.want("200", r.do(r.b, "PUT", "/bucket/free/k", "content"))
+	lift := r.limit("bucket/limited", oneByteASecond)
+	r.exhaust(r, "/bucket/limited/large")
+	patience := time.AfterFunc(20*time.Second, lift)
+	r.want("200", r.do(r.a, "GET", "/bucket/free/k", ""))
+	if !patience.Stop() {
+		t.Error("it has waited until the other project's limit was lifted")
+	}
 }

@@ -2,7 +2,6 @@ package s3
 
 import (
 	"cmp"
-	"context"
 	"net/http"
 	"slices"
 	"strconv"
@@ -120,10 +119,8 @@ func (r *request) putPart(stage func(u fs.Upload, number int) (*fs.Draft, tag, e
 }
 
 func (r *request) uploadPart() error {
-	_, t, err := r.putPart(func(u fs.Upload, number int) (*fs.Draft, tag, error) {
-		return r.stageBody(planOf(u).algorithm, func(ctx context.Context, c fs.Caller) error {
-			return r.fs.CheckPart(ctx, c, r.bucket, r.key, u.ID, number)
-		})
+	_, t, err := r.putPart(func(u fs.Upload, _ int) (*fs.Draft, tag, error) {
+		return r.stageBody(planOf(u).algorithm)
 	})
 	if err != nil {
 		return err

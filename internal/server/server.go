@@ -89,7 +89,7 @@ func (s *server) relay(ctx context.Context, front net.Conn, traffic wire.Traffic
 var errCutOff = errors.New("cannot reach the enclosure")
 
 func (s *server) connect(ctx context.Context, traffic wire.Traffic) (net.Conn, error) {
-	conn, err := net.Dial("unix", s.enclosure)
+	conn, err := socket.Dial(s.enclosure)
 	if err == nil {
 		defer context.AfterFunc(ctx, func() { conn.Close() })()
 		if _, err = s.credentials.Greet(conn, traffic); err != nil {

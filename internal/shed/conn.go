@@ -12,11 +12,14 @@ type Conn struct {
 	host, local netip.Addr
 	opened      time.Time
 	isLeaving   atomic.Bool
+	awaited     atomic.Int32 // see AwaitClient
 
 	// These are under the shedder's lock.
-	transfers int
-	wasBusy   bool
-	exit      Exit
+	// clientsShare is the share of the latest looks at which the wait was the client's.
+	clientsShare float64
+	transfers    int
+	wasBusy      bool
+	exit         Exit
 }
 
 // An Exit is a protocol's way to make a connection's client go elsewhere.
@@ -36,8 +39,6 @@ const (
 	Reconnects Way = iota
 	// WithAddress is for one that will only ever call this address. It is asked to leave when the address is about to move.
 	WithAddress
-	// Chooses is for one that picks a front-end for each transfer. It has left once its connection is idle, and may come back.
-	Chooses
 )
 
 // Open is for each new connection, from a host to a local address. There is nothing to close. It returns nil if s is nil.
@@ -79,9 +80,6 @@ func (c *Conn) End() {
 	defer s.mu.Unlock()
 	c.transfers--
 	if c.transfers == 0 {
-		if c.leavesBy(Chooses) {
-			c.isLeaving.Store(false)
-		}
 		delete(s.busy, c)
 		c.exit = nil
 	}
@@ -91,6 +89,21 @@ func (c *Conn) End() {
 func (c *Conn) Count(bytes int) {
 	if c != nil {
 		c.shedder.moved.Add(int64(bytes))
+	}
+}
+
+// AwaitClient says that the front-end could go on with a transfer, if the client sent or took its bytes.
+// That lasts until ClientHasMoved is called.
+func (c *Conn) AwaitClient() {
+	if c != nil {
+		c.awaited.Add(1)
+	}
+}
+
+// ClientHasMoved ends what AwaitClient began.
+func (c *Conn) ClientHasMoved() {
+	if c != nil {
+		c.awaited.Add(-1)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 // A host may have nowhere else to go: its DNS name has one address, or its balancer hashes
 // a port that it keeps. That shows only in its coming back, and it then gets a rest. But some
 // connections come back by chance, so a rest is short at first, and grows each time.
+// The more connections a host has, the likelier it is that those which arrive were shed by fellows. Its rests are that much shorter.
 const (
 	// A trial ends trialTime after the last of a host's connections was asked to leave.
 	trialTime = 10 * time.Second
@@ -17,6 +18,7 @@ const (
 
 	firstRest, longestRest = 2 * time.Second, time.Hour
 	restGrowth             = 8
+	largestCrowd           = 16
 )
 
 // hosts has those of which connections have lately been asked to leave.
@@ -25,6 +27,7 @@ type hosts map[netip.Addr]*host
 type host struct {
 	// These are of the present trial. left is 0 if there is none.
 	left, returned       int
+	crowd                int // its busy connections, when the last was asked to leave
 	trialBegan, lastLeft time.Time
 
 	rest      time.Duration
@@ -33,7 +36,7 @@ type host struct {
 
 func (h *host) isOnTrial() bool { return h.left > 0 && time.Since(h.lastLeft) < trialTime }
 
-func (all *hosts) noteLeaving(addr netip.Addr) {
+func (all *hosts) noteLeaving(addr netip.Addr, crowd int) {
 	if *all == nil {
 		*all = hosts{}
 	}
@@ -46,6 +49,7 @@ func (all *hosts) noteLeaving(addr netip.Addr) {
 		h.trialBegan = time.Now()
 	}
 	h.left++
+	h.crowd = min(crowd, largestCrowd)
 	h.lastLeft = time.Now()
 }
 
@@ -58,7 +62,7 @@ func (all hosts) noteArrival(addr netip.Addr, opened time.Time) {
 	h.returned++
 	if float64(h.returned) >= returnShare*float64(h.left) {
 		rest := min(max(restGrowth*h.rest, firstRest), longestRest)
-		*h = host{rest: rest, restUntil: time.Now().Add(rest)}
+		*h = host{rest: rest, restUntil: time.Now().Add(rest / time.Duration(h.crowd))}
 		returnsTotal.Inc()
 	}
 }

@@ -7,7 +7,9 @@
 // connections, and not requests or bytes. Those may wait where the front-end cannot see them: in the network, or in the client.
 // One that is behind asks connections to leave, and their protocols say how. See journal/design/shedding.md.
 //
-// Nothing but speed depends on this package. Three rules bound the harm of a wrong verdict:
+// A slow client, or a slow enclosure, would be as slow anywhere. So the wait must be the front-end's own: see blame.go.
+//
+// Nothing but speed depends on this package. Three more rules bound the harm of a wrong verdict:
 //
 //   - A front-end must be behind for some time, and both now and when its fellows' reports were made.
 //   - It sheds no more than a few times its busy connections in a minute.
@@ -26,7 +28,8 @@ import (
 )
 
 const (
-	lookInterval = 100 * time.Millisecond
+	// lookInterval is out of step with the 100 ms over which a cgroup rations the processor.
+	lookInterval = 83 * time.Millisecond
 	// rateMemory is the time over which a rate is averaged.
 	rateMemory = 500 * time.Millisecond
 	// oldestReport is the age at which a report no longer speaks for its front-end.
@@ -62,12 +65,15 @@ type Shedder struct {
 	dueAt             time.Time   // before which it does not shed again
 	wellAt, weakUntil time.Time   // wellAt is when it was last not behind
 	mostBusy, wasShed float64
+	peakRate          float64
+	lateness          time.Duration            // of its looks, on average
 	parting           map[netip.Addr]time.Time // since when each address is to go
 }
 
 type datedLoad struct {
 	Load
 	at time.Time
+	blame
 }
 
 // Fellows are the other front-ends.
@@ -88,7 +94,8 @@ func (s *Shedder) Run(ctx context.Context, fellows Fellows) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticks:
+		case due := <-ticks:
+			s.lateness += (min(time.Since(due), lookInterval) - s.lateness) / latenessLooks
 			s.look(fellows)
 		}
 	}
@@ -132,15 +139,14 @@ func (s *Shedder) look(fellows Fellows) {
 
 // measure adds the present load to the past ones.
 func (s *Shedder) measure() datedLoad {
-	s.mu.Lock()
-	busy := float64(len(s.busy))
-	s.mu.Unlock()
-
+	busy, excused := s.countBusy()
 	last, now := s.past[len(s.past)-1], time.Now()
 	elapsed := max(now.Sub(last.at), time.Millisecond)
 	fade := func(memory time.Duration) float64 { return math.Exp(-float64(elapsed) / float64(memory)) }
 	rate := float64(s.moved.Swap(0)) / elapsed.Seconds()
-	own := datedLoad{Load{Busy: busy, Rate: rate + (last.Rate-rate)*fade(rateMemory)}, now}
+	own := datedLoad{Load: Load{Busy: busy, Rate: rate + (last.Rate-rate)*fade(rateMemory)}, at: now}
+	s.peakRate = max(s.peakRate*fade(peakMemory), own.Rate)
+	own.blame = blame{s.isAtItsLimit(own.Rate), excused}
 
 	s.past = slices.DeleteFunc(append(s.past, own), func(l datedLoad) bool { return now.Sub(l.at) > oldestReport })
 	s.mostBusy = max(s.mostBusy*fade(turnoverMemory), busy)
@@ -163,13 +169,14 @@ func (s *Shedder) judgeNowAndThen(own datedLoad, reports []Report) verdict {
 			then = l
 		}
 	}
-	if judge(then.Load, reports).surplus == 0 {
+	if then.judge(reports).surplus == 0 {
 		return verdict{}
 	}
-	return judge(own.Load, reports)
+	return own.judge(reports)
 }
 
 // shed asks connections to leave, the cheapest first, until surplus of them are leaving. It asks no more than limit, and returns how many.
+// Those that wait for their clients go last: they load the front-end least, and can least afford to send anything again.
 func (s *Shedder) shed(surplus, limit int) (asked int) {
 	type candidate struct {
 		*Conn
@@ -179,20 +186,22 @@ func (s *Shedder) shed(surplus, limit int) (asked int) {
 	defer s.mu.Unlock()
 	s.hosts.forgetOld()
 	var candidates []candidate
+	crowds := map[netip.Addr]int{}
 	for c := range s.busy {
+		crowds[c.host]++
 		switch {
 		case c.isLeaving.Load():
 			surplus--
-		case c.leavesBy(Chooses) || c.leavesBy(Reconnects) && !s.hosts.isResting(c.host):
+		case c.leavesBy(Reconnects) && !s.hosts.isResting(c.host):
 			candidates = append(candidates, candidate{c, c.exit.Cost()})
 		}
 	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.cost, b.cost) })
+	slices.SortFunc(candidates, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(math.Round(a.clientsShare), math.Round(b.clientsShare)), cmp.Compare(a.cost, b.cost))
+	})
 	asked = max(min(surplus, limit, len(candidates)), 0)
 	for _, c := range candidates[:asked] {
-		if c.leavesBy(Reconnects) {
-			s.hosts.noteLeaving(c.host)
-		}
+		s.hosts.noteLeaving(c.host, crowds[c.host])
 		c.leave()
 	}
 	return asked

@@ -55,6 +55,7 @@ type writer struct {
 	node          *node
 	conn          *Conn // nil while it is stopped
 	left          float64
+	ownSpeed      float64 // unless 0, it goes no faster, and then keeps its front-end waiting
 	startsAt      time.Time
 }
 
@@ -97,7 +98,7 @@ func (w *world) addNode(ctx context.Context) {
 			case <-time.After(wait):
 			}
 			w.mu.Lock()
-			n.heard, n.sent = n.sent, datedLoad{n.told.Load, time.Now()}
+			n.heard, n.sent = n.sent, datedLoad{Load: n.told.Load, at: time.Now()}
 			w.mu.Unlock()
 		}
 	}()
@@ -190,6 +191,9 @@ func (w *world) advance() int {
 		if writer.conn == nil && time.Now().After(writer.startsAt) {
 			writer.conn = writer.node.Open(writer.host, writer.address)
 			writer.conn.Begin(writer)
+			if writer.ownSpeed > 0 {
+				writer.conn.AwaitClient()
+			}
 		}
 		if writer.conn != nil {
 			crowds[writer.node]++
@@ -198,6 +202,9 @@ func (w *world) advance() int {
 	w.writers = slices.DeleteFunc(w.writers, func(writer *writer) bool {
 		if writer.conn != nil {
 			bytes := writer.node.speed * step.Seconds() / crowds[writer.node]
+			if writer.ownSpeed > 0 {
+				bytes = min(bytes, writer.ownSpeed*step.Seconds())
+			}
 			writer.conn.Count(int(bytes))
 			writer.left -= bytes
 		}
@@ -247,6 +254,18 @@ func TestACrowdedFrontendDoesNotSetTheStall(t *testing.T) {
 	})
 }
 
+// Every arrival then looks like a connection that has come back.
+func TestClientsBehindOneProxyAreShedAllTheSame(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.slowThree()
+		w.addWriters(evenly, 0)
+		for _, writer := range w.writers {
+			writer.host = netip.AddrFrom4([4]byte{10, 2, 0, 1})
+		}
+		w.wantStall(t, evenedOut)
+	})
+}
+
 func TestAFrontendShedsWithinTwoSecondsOfSlowing(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.addWriters(evenly, 0)
@@ -271,6 +290,57 @@ func TestEqualFrontendsShedNothing(t *testing.T) {
 		if w.moves > 0 {
 			t.Errorf("%d writers moved", w.moves)
 		}
+	})
+}
+
+func TestSlowClientMachinesAreNotShed(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.addWriters(evenly, 0)
+		// A balancer has given the first six front-ends more than their share of two slow machines.
+		for i, writer := range w.writers {
+			if frontend, k := i/writersEach, i%writersEach; k < 1 || frontend < 6 && k < 8 {
+				writer.host, writer.ownSpeed = netip.AddrFrom4([4]byte{10, 2, 0, byte(k % 2)}), shardBytes/25
+			}
+		}
+		for w.advance() > 0 {
+		}
+		if w.moves > 0 {
+			t.Errorf("%d writers moved", w.moves)
+		}
+	})
+}
+
+func TestTheLastClientsAreNotShedWhileTheyWaitForEnclosures(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.addWriters(evenly, 0)
+		for _, writer := range w.writers[:4*writersEach] {
+			writer.left *= 1.1
+		}
+		for range 9900 * time.Millisecond / step {
+			w.advance()
+		}
+		for _, n := range w.nodes[:4] {
+			n.speed /= 5
+		}
+		for w.advance() > 0 {
+		}
+		if w.moves > 0 {
+			t.Errorf("%d writers moved", w.moves)
+		}
+	})
+}
+
+func TestAFrontendWhoseLinkSlowsSheds(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.addWriters(evenly, 0)
+		for _, writer := range w.writers {
+			writer.ownSpeed = fullSpeed // so that all seem to wait for their clients
+		}
+		for range 3 * time.Second / step {
+			w.advance()
+		}
+		w.slowThree()
+		w.wantStall(t, 0.75*evenedOut) // A quarter of the work is done.
 	})
 }
 

@@ -3,6 +3,7 @@ package stripe
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -134,11 +135,26 @@ func (bs *backlogs) begin(m *cluster.Map, b *batch) {
 		}
 	}
 	for shard, strip := range b.band.strips() {
-		link := bs.of(m, b.seg.strips[strip])
-		link.bytes += bytes
-		f.strips[shard] = sentStrip{f, link, bytes, link.bytes}
-		link.strips = append(link.strips, &f.strips[shard])
+		bs.of(m, b.seg.strips[strip]).add(f, shard, bytes)
 	}
+}
+
+// beginReads is begin for the ops of one read. It has them report their own ends.
+func (bs *backlogs) beginReads(m *cluster.Map, ops []cluster.Op) *flight {
+	f := &flight{sent: time.Now(), strips: make([]sentStrip, len(ops))}
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	for i := range ops {
+		bs.links[m.Drives[ops[i].Drive].Enclosure].add(f, i, ops[i].ReadLength())
+		ops[i].OnEnd = func() { bs.end(&f.strips[i], ops[i].Err) }
+	}
+	return f
+}
+
+func (b *backlog) add(f *flight, i, bytes int) {
+	b.bytes += bytes
+	f.strips[i] = sentStrip{f, b, bytes, b.bytes}
+	b.strips = append(b.strips, &f.strips[i])
 }
 
 // end takes in the outcome of a strip. For the median one, it returns how soon the rest will be late.
@@ -226,6 +242,20 @@ func (b *backlog) wait(now time.Time, bytes int) float64 {
 	oldest := b.strips[0]
 	atLeast := now.Sub(oldest.flight.sent).Seconds() / float64(oldest.joined)
 	return max(b.secondsPerByte(), atLeast) * float64(b.bytes+bytes)
+}
+
+// readWaits estimates how many seconds a read of so many bytes would take, from each strip of seg.
+func (bs *backlogs) readWaits(m *cluster.Map, seg *segment, bytes int) (waits [maxWidth]float64) {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	now := time.Now()
+	for i, st := range seg.strips {
+		waits[i] = math.Inf(1)
+		if up(m, st.drive) {
+			waits[i] = bs.of(m, st).wait(now, bytes)
+		}
+	}
+	return waits
 }
 
 // behind returns the strips of seg that a stripe with strips of so many bytes should skip, the worst first.

@@ -44,7 +44,7 @@ func encodeBackRefs(pieces []Piece) (value []byte, rest []Piece) {
 	const maxHeader = 1 + 2*binary.MaxVarintLen32 + binary.MaxVarintLen16
 	var list codec.Writer
 	count := 0
-	for ; count < len(pieces) && maxHeader+len(list)+maxBackRefSize <= txn.MaxValue; count++ {
+	for ; count < len(pieces) && pieces[count].Ref.SameStripe(pieces[0].Ref) && maxHeader+len(list)+maxBackRefSize <= txn.MaxValue; count++ {
 		p := pieces[count]
 		list = list.Uint(p.File).Int(p.Offset).Uint(uint64(p.Ref.Length))
 	}
@@ -92,7 +92,7 @@ func segmentOfBackRef(key, value []byte) (SegmentID, error) {
 	return SegmentID(k.Word()), err
 }
 
-// putBackRefs records the pieces of one stripe.
+// putBackRefs records the pieces of one batch.
 func (s *Store) putBackRefs(ctx context.Context, pieces []Piece) error {
 	var puts errgroup.Group
 	for len(pieces) > 0 {

@@ -131,14 +131,7 @@ type stripEncoder struct {
 // init takes the payloads of so many rows, with zeros for any that are missing.
 func (e *stripEncoder) init(strip int, from *cursor, rows int) {
 	e.strip = strip
-	for left := rows * fabric.PayloadSize; left > 0; {
-		piece := from.next(left)
-		if len(piece) == 0 {
-			piece = fabric.Zeros(left)
-		}
-		e.payloads = append(e.payloads, piece)
-		left -= len(piece)
-	}
+	e.payloads = from.appendPadded(nil, rows*fabric.PayloadSize)
 	e.unstamped.rest = e.payloads
 	e.unencoded.rest = e.payloads
 	e.checksums = make([]byte, 0, rows*checksumSize)

@@ -159,12 +159,12 @@ func (p part) fileOffset() int64 { return p.offset + int64(p.skip) }
 // maxJoinedPiece keeps a piece small enough for cleaning to move at once.
 const maxJoinedPiece = 1 << 20
 
-// joinPieces returns the pieces of one stripe, as one wherever a file's bytes run on.
+// joinPieces returns the pieces of one batch, as one wherever a file's bytes run on in a stripe.
 func joinPieces(pieces []Piece) (joined []Piece) {
 	for _, p := range pieces {
 		if len(joined) > 0 {
 			last := &joined[len(joined)-1]
-			runsOn := last.File == p.File && last.Offset+int64(last.Ref.Length) == p.Offset
+			runsOn := last.Ref.SameStripe(p.Ref) && last.File == p.File && last.Offset+int64(last.Ref.Length) == p.Offset
 			if runsOn && last.Ref.Length+p.Ref.Length <= maxJoinedPiece {
 				last.Ref.Length += p.Ref.Length
 				continue

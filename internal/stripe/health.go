@@ -29,6 +29,9 @@ type Health struct {
 	Curable Tally
 	// MostDoubted is the most strips of one segment that are missing or unverified.
 	MostDoubted int
+	// Doubled counts the strips that share an enclosure with another of their segment, though
+	// the cluster has one for each. While there are any, some pairs of enclosures cannot be lost.
+	Doubled int
 	// Raw bytes that are yet to be rewritten or moved, and to be verified
 	// because their drive has restarted, or rots.
 	ToRebuild, ToVerify int64
@@ -113,6 +116,7 @@ func (h *Health) add(m *cluster.Map, now time.Time, seg *segment) {
 		h.Curable.count(seg)
 	}
 
+	h.Doubled += seg.doubled(m).count()
 	h.MostDoubted = max(h.MostDoubted, len(seg.strips)-d.in[whole].count())
 
 	stripBytes := int64(seg.rows * seg.tier().blockSize())
@@ -145,5 +149,6 @@ func (h *Health) merge(other Health) {
 	for i, bytes := range other.byteCounts() {
 		*counts[i] += *bytes
 	}
+	h.Doubled += other.Doubled
 	h.MostDoubted = max(h.MostDoubted, other.MostDoubted)
 }

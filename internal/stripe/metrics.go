@@ -11,6 +11,8 @@ var (
 	readBytes    = counter("read_bytes_total", "Bytes that clients have read.")
 	paddingBytes = counter("padding_bytes_total", "Bytes added to fill the last row of stripes.")
 	skippedBytes = counter("skipped_bytes_total", "Bytes that stripes have left empty, in enclosures that had a backlog.")
+	flatBytes    = counter("flat_bytes_total", "Bytes that were laid across all enclosures, so that their readers can leave out the slowest.")
+	detourBytes  = counter("detour_bytes_total", "Bytes that reads have fetched beyond their own, in order to leave out the slowest enclosures.")
 
 	overflowWrites    = counter("overflow_writes_total", "Small writes that found the buffer full, and went straight to flash.")
 	stragglingStripes = counter("stragglers_total", "Stripes that waited for slow links long after the quick ones had stored them.")
@@ -19,6 +21,7 @@ var (
 	claimWaits        = counter("claim_waits_total", "Writes that found no segment open, and had to wait for a claim.")
 	degradedReads     = counter("degraded_reads_total", "Reads that had to go around a missing or bad block.")
 	hedgedReads       = counter("hedged_reads_total", "Reads that were decoded because a drive lagged.")
+	detours           = counter("detours_total", "Reads that were decoded from the quickest enclosures.")
 	lags              = counter("lags_total", "Times that a drive was found to be far slower than the others.")
 	overdueStripes    = counter("overdue_stripes_total", "Stripes that were written again, without the enclosures that they had waited for.")
 	damagedReads      = counter("damaged_reads_total", "Reads of data that is damaged beyond repair.")

@@ -296,11 +296,14 @@ func (sp *space) pickSegment(m *cluster.Map, choice arenaChoice, a arena) *segme
 // pickPlace picks a zone for a strip of a segment to move to, on a drive that
 // suits. The place has no generation yet.
 func (sp *space) pickPlace(ctx context.Context, m *cluster.Map, id SegmentID, suits func(cluster.DriveID) bool) (place, error) {
+	return sp.pickPlaceAmong(m, id, suits, sp.shares(ctx, m, id.tier(), forUpkeep, maxLenders), sp.everyShare(ctx, m, id.tier()))
+}
+
+func (sp *space) pickPlaceAmong(m *cluster.Map, id SegmentID, suits func(cluster.DriveID) bool, searches ...iter.Seq2[*share, error]) (place, error) {
 	if !slices.ContainsFunc(sp.accepting(m), suits) {
 		return place{}, errNoRoom
 	}
-	withRoom, others := sp.shares(ctx, m, id.tier(), forUpkeep, maxLenders), sp.everyShare(ctx, m, id.tier())
-	for _, shares := range []iter.Seq2[*share, error]{withRoom, others} {
+	for _, shares := range searches {
 		for sh, err := range shares {
 			if err != nil {
 				return place{}, err
@@ -387,18 +390,17 @@ func (sp *space) pickPlaceIn(m *cluster.Map, sh *share, own arenaID, suits func(
 // fits reports whether a strip may move to a drive. It must leave the segment
 // well placed whichever of the other moves under way are completed.
 func (seg *segment) fits(m *cluster.Map, moving int, d cluster.DriveID) bool {
-	neighbours := 0
+	holds := func(st strip) bool { return st.drive == d || st.incoming.claimed() && st.incoming.drive == d }
+	return !slices.ContainsFunc(seg.strips, holds) && seg.neighbours(m, moving, d) < maxPerEnclosure
+}
+
+// neighbours counts the other strips that are in a drive's enclosure, or are moving there.
+func (seg *segment) neighbours(m *cluster.Map, moving int, d cluster.DriveID) (count int) {
+	isThere := func(p place) bool { return m.Drives[p.drive].Enclosure == m.Drives[d].Enclosure }
 	for i, st := range seg.strips {
-		other := st.drive
-		if st.incoming.claimed() {
-			other = st.incoming.drive
-		}
-		switch e := m.Drives[d].Enclosure; {
-		case st.drive == d || other == d:
-			return false
-		case i != moving && (m.Drives[st.drive].Enclosure == e || m.Drives[other].Enclosure == e):
-			neighbours++
+		if i != moving && (isThere(st.place) || st.incoming.claimed() && isThere(st.incoming)) {
+			count++
 		}
 	}
-	return neighbours < maxPerEnclosure
+	return count
 }

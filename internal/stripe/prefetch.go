@@ -29,11 +29,25 @@ func (s *Store) Prefetch(ref Ref) *Prefetch {
 	if slices.ContainsFunc(spans, func(sp span) bool { return slow.has(sp.strip) || !up(m, seg.strips[sp.strip].drive) }) {
 		return nil
 	}
-	p := &Prefetch{store: s, ref: ref, direct: newDirect(m, seg.columnsOf(ref), spans)}
-	for i := range p.ops {
-		p.ops[i].IsSample = ref.Length < maxSample
+	c, isSample := seg.columnsOf(ref), ref.Length < maxSample
+	if _, ok := s.reads.chooseDetour(m, c, spans, 0, int(ref.Length)); ok {
+		return nil
 	}
+	p := &Prefetch{store: s, ref: ref, direct: newDirect(m, c, spans)}
+	for i := range p.ops {
+		p.ops[i].IsSample = isSample
+	}
+	if seg.tier() != bulk {
+		s.session.Start(m, p.ops, &p.done)
+		return p
+	}
+	bs := s.reads.backlogsFor(isSample)
+	flight := bs.beginReads(m, p.ops)
 	s.session.Start(m, p.ops, &p.done)
+	go func() {
+		p.done.Wait()
+		bs.finish(flight)
+	}()
 	return p
 }
 
@@ -54,6 +68,6 @@ func (p *Prefetch) Deliver(ref Ref, into []byte) bool {
 	if len(p.deliver(into, nil)) > 0 {
 		return false
 	}
-	readBytes.Add(float64(len(into)))
+	p.store.noteServed(len(into))
 	return true
 }

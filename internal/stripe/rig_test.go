@@ -225,7 +225,15 @@ func (f *frontEnd) verifyAll() {
 
 func (f *frontEnd) problems() (problems []Problem) {
 	f.rig.Helper()
-	f.rig.must(f.Check(f.rig.ctx, f, func(p Problem) { problems = append(problems, p) }, func(int, int) {}))
+	var mu sync.Mutex
+	check := &SegmentCheck{Store: f.Store, Index: f, Report: func(p Problem) {
+		mu.Lock()
+		defer mu.Unlock()
+		problems = append(problems, p)
+	}}
+	ids, err := f.checkZones(f.rig.ctx, check.Report)
+	f.rig.must(errors.Join(err, f.checkBackRefs(f.rig.ctx, check.Report)))
+	f.rig.must(parallel.Each(ids, 32, func(id SegmentID) error { return check.Run(f.rig.ctx, id, unpaced) }))
 	return problems
 }
 

@@ -81,7 +81,7 @@ func (s *Store) readScattered(ctx context.Context, m *cluster.Map, c columns, sp
 		ops[i].Scatter = reads[i].pieces
 		ops[i].IsSample = len(into) < maxSample
 	}
-	if err := s.do(ctx, m, ops); err != nil {
+	if err := s.readForClient(ctx, m, ops); err != nil {
 		return nil, err
 	}
 	seal := c.seal(m)

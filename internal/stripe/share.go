@@ -180,7 +180,7 @@ func (r report) encodeWhole() []byte {
 		w = w.Uint(uint64(s.first)).Uint(uint64(s.end)).Int(s.capacity).Int(s.free).Byte(byte(s.widest))
 		w = s.health.append(w.Int(s.unfilled).Byte(starving))
 	}
-	return w
+	return w.Uint(uint64(r.shares[bulk].health.Doubled))
 }
 
 // decodeReport fails for a session that has not reported yet. It ignores what a later
@@ -196,6 +196,9 @@ func decodeReport(l cluster.Layout, note []byte) (_ report, ok bool) {
 		s.starving = r.Byte() != 0
 		s.health = readShareHealth(&r)
 		r.Require(s.first <= s.end && s.end <= t.arenas(l))
+	}
+	if r.More() { // An earlier release does not say.
+		result.shares[bulk].health.Doubled = int(uint32(r.Uint()))
 	}
 	return result, r.Err() == nil
 }

@@ -3,12 +3,12 @@ package stripe
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/bits"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,7 +50,6 @@ type Problem struct {
 func (p Problem) String() string { return fmt.Sprintf("%s: %s", p.Fault, p.Detail) }
 
 const (
-	maxChecks = 32 // segments at once, each with two grids
 	// zoneLooks is how often a zone must look wrong before it is reported. The
 	// scans are not atomic, and a running cluster is not still.
 	zoneLooks = 3
@@ -63,36 +62,38 @@ const (
 // ErrNoBackRef means that upkeep does not know of a piece, and would free it.
 var ErrNoBackRef = errors.New("data has no back-reference")
 
-// Check verifies the checksums and parity of all live data, and the accounts of
-// space. It changes nothing, but tells the session of rot. It is safe in a running
-// cluster, and calls report, and progress with a count of segments, from one
-// goroutine at a time.
-func (s *Store) Check(ctx context.Context, index Index, report func(Problem), progress func(done, of int)) error {
-	var mu sync.Mutex
-	serial := func(p Problem) {
-		mu.Lock()
-		defer mu.Unlock()
-		report(p)
-	}
+// CheckSpace verifies the accounts of space, and returns how many segments there are. Like a SegmentCheck, it changes
+// nothing, is safe in a running cluster, and may call report from several goroutines.
+func (s *Store) CheckSpace(ctx context.Context, report func(Problem)) (segments int, _ error) {
 	ids, err := s.checkZones(ctx, report)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	if err := s.checkBackRefs(ctx, serial); err != nil {
-		return err
+	return len(ids), s.checkBackRefs(ctx, report)
+}
+
+// A SegmentCheck verifies the checksums and parity of live data, and tells the session of rot.
+type SegmentCheck struct {
+	Store  *Store
+	Index  Index
+	Report func(Problem)
+	// IsImpatient reports at once a drive that fails although the map has it as Up.
+	IsImpatient bool
+
+	hasWaitedInVain atomic.Bool
+}
+
+// A Pacer is given each read of so many bytes, and must call it.
+type Pacer func(bytes int, read func() error) error
+
+func unpaced(_ int, read func() error) error { return read() }
+
+// SegmentOf returns the segment that a record under keyspace.Segments describes, if it is such a one.
+func SegmentOf(key []byte) (_ SegmentID, isSegment bool) {
+	if len(key) != len(segmentKey(0)) {
+		return 0, false
 	}
-	done := 0
-	var hasWaitedInVain atomic.Bool
-	return parallel.Each(ids, maxChecks, func(id SegmentID) error {
-		if err := s.checkSegment(ctx, index, id, &hasWaitedInVain, serial); err != nil {
-			return err
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		done++
-		progress(done, len(ids))
-		return nil
-	})
+	return SegmentID(binary.BigEndian.Uint64(key[len(key)-8:])), true
 }
 
 // CheckPiece verifies that upkeep knows of a piece that a file points at. It
@@ -238,9 +239,10 @@ func (s *Store) checkBackRefs(ctx context.Context, report func(Problem)) error {
 	})
 }
 
-// checkSegment reports on a segment whose zones stayed its own throughout. Once one segment
+// Run reports on a segment whose zones stayed its own throughout. Once one segment
 // has waited in vain for a drive, no other does, or the check might never end.
-func (s *Store) checkSegment(ctx context.Context, index Index, id SegmentID, hasWaitedInVain *atomic.Bool, report func(Problem)) error {
+func (c *SegmentCheck) Run(ctx context.Context, id SegmentID, pacer Pacer) error {
+	s := c.Store
 	var inspected *segment
 	var found inspection
 	for looks := 1; ; looks++ {
@@ -249,11 +251,11 @@ func (s *Store) checkSegment(ctx context.Context, index Index, id SegmentID, has
 			return nil // Its back-references, and the masks in them, may have been dropped while it was read.
 		}
 		if err == nil && (inspected == nil || !seg.samePlaces(inspected)) {
-			found, err = s.inspect(ctx, index, seg)
-			if found.isInterrupted && looks >= segmentLooks {
-				hasWaitedInVain.Store(true)
+			found, err = s.inspect(ctx, c.Index, seg, pacer)
+			if found.isInterrupted && (looks >= segmentLooks || c.IsImpatient) {
+				c.hasWaitedInVain.Store(true)
 			}
-			if found.isInterrupted && !hasWaitedInVain.Load() {
+			if found.isInterrupted && !c.hasWaitedInVain.Load() {
 				select {
 				case <-time.After(lookPause):
 					inspected, found = nil, inspection{}
@@ -271,7 +273,7 @@ func (s *Store) checkSegment(ctx context.Context, index Index, id SegmentID, has
 			return nil // the latter has been reported
 		}
 		for _, p := range found.problems {
-			report(p)
+			c.Report(p)
 		}
 		if err == nil {
 			s.blameForRot(found.m, seg, found.rotten)
@@ -290,7 +292,7 @@ type inspection struct {
 	isInterrupted bool
 }
 
-func (s *Store) inspect(ctx context.Context, index Index, seg *segment) (inspection, error) {
+func (s *Store) inspect(ctx context.Context, index Index, seg *segment, pacer Pacer) (inspection, error) {
 	live, err := s.live(ctx, index, seg.id)
 	if err != nil {
 		return inspection{}, err
@@ -326,7 +328,7 @@ func (s *Store) inspect(ctx context.Context, index Index, seg *segment) (inspect
 	for b := range gridBands(bands, extent) {
 		g := newGrid(m, b)
 		g.verifies = true
-		err := g.load(ctx, s, m, b.used())
+		err := pacer(b.rows.count()*b.used().count()*seg.tier().blockSize(), func() error { return g.load(ctx, s, m, b.used()) })
 		if err == nil && !g.consistent() {
 			found(BadParity, Piece{}, "rows %d to %d", b.rows.first, b.rows.end-1)
 		}

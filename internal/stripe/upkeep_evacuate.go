@@ -192,7 +192,7 @@ func (t *maintainer) evacuate(ctx context.Context, ids []SegmentID, destination 
 			return err
 		}
 		pieces = pieces[n:]
-		noteProgress(ctx)
+		restAfterStep(ctx)
 	}
 	return cmp.Or(damage, t.review(ctx, ids))
 }

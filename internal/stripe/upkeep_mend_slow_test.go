@@ -11,6 +11,25 @@ import (
 	"shoal/internal/fabric"
 )
 
+// slowUntilAvoided throttles a drive's enclosure, and reads until the map avoids it.
+func (f *frontEnd) slowUntilAvoided(drive cluster.DriveID) {
+	f.enclosureOf(drive).Throttle(256 * kib)
+	f.rig.within(time.Minute, func() error {
+		m := f.session.Map()
+		if m.Avoids(drive) {
+			return nil
+		}
+		for range 20 {
+			var ops []cluster.Op
+			for id := range m.Drives {
+				ops = append(ops, cluster.Op{Drive: cluster.DriveID(id), Op: fabric.Op{Space: fabric.Bulk, Into: make([]byte, 32*kib)}})
+			}
+			f.session.Do(m, ops)
+		}
+		return errors.New("the enclosure is not avoided")
+	})
+}
+
 // besideASlowEnclosure gives a test a closed segment that has two strips in an avoided enclosure. The
 // turn for steps over that link is taken for good, so a mender that would rest gets nowhere.
 func besideASlowEnclosure(t *testing.T, test func(f *frontEnd, upkeep *maintainer, seg *segment, slow stripSet)) {
@@ -20,21 +39,7 @@ func besideASlowEnclosure(t *testing.T, test func(f *frontEnd, upkeep *maintaine
 		r.letClose()
 		seg := f.segmentOf(file)
 		drive := seg.strips[0].drive
-		f.enclosureOf(drive).Throttle(256 * kib)
-		r.within(time.Minute, func() error {
-			m := f.session.Map()
-			if m.Avoids(drive) {
-				return nil
-			}
-			for range 20 {
-				var ops []cluster.Op
-				for id := range m.Drives {
-					ops = append(ops, cluster.Op{Drive: cluster.DriveID(id), Op: fabric.Op{Space: fabric.Bulk, Into: make([]byte, 32*kib)}})
-				}
-				f.session.Do(m, ops)
-			}
-			return errors.New("the enclosure is not avoided")
-		})
+		f.slowUntilAvoided(drive)
 		slow := seg.slowStrips(f.session.Map())
 		if slow.count() != 2 {
 			r.Fatalf("strips %b are slow", slow)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/bits"
 	"slices"
+	"time"
 
 	"shoal/internal/cluster"
 )
@@ -17,8 +18,10 @@ const (
 	// In a cluster that is nearly empty, chance alone leaves this many zones.
 	leastImbalance = 3
 
-	// maxRebalanced bounds one round, so that rebuilding is not kept waiting.
-	maxRebalanced = 256
+	// maxRebalanced and maxMovingRound bound one round, so that rebuilding is not
+	// kept waiting. A silent drive's time runs out with no change of the map.
+	maxRebalanced  = 256
+	maxMovingRound = silenceLimit
 	// rebalanceRest is how much rebalancing yields to clients.
 	rebalanceRest = 8
 )
@@ -86,12 +89,12 @@ func (t *maintainer) rebalance(ctx context.Context, m *cluster.Map) (busy bool, 
 	}
 	// movable returns a strip on the fullest drive that can give one.
 	movable := func(seg *segment) int {
-		if seg.state != closed || seg.liveGuess() == 0 || !seg.knownTo(m) || len(seg.places()) > len(seg.strips) {
+		if !seg.isMovable(m) {
 			return -1
 		}
 		for _, from := range over {
 			i := slices.IndexFunc(seg.strips, func(st strip) bool { return st.drive == from })
-			if i >= 0 && slices.ContainsFunc(under, func(to cluster.DriveID) bool { return seg.fits(m, i, to) }) {
+			if i >= 0 && slices.ContainsFunc(under, func(to cluster.DriveID) bool { return seg.staysApart(m, i, to) }) {
 				return i
 			}
 		}
@@ -103,8 +106,9 @@ func (t *maintainer) rebalance(ctx context.Context, m *cluster.Map) (busy bool, 
 			segments = append(segments, seg)
 		}
 	})
+	began := time.Now()
 	for _, seg := range segments {
-		if !sameDrives(m, t.session.Map()) {
+		if !sameDrives(m, t.session.Map()) || time.Since(began) > maxMovingRound {
 			return true, nil
 		}
 		over, under = t.space.imbalance(m, under)
@@ -114,10 +118,7 @@ func (t *maintainer) rebalance(ctx context.Context, m *cluster.Map) (busy bool, 
 		}
 		t.foreground.Yielding(ctx, rebalanceRest, func() {
 			t.attempt(ctx, "rebalance", func(ctx context.Context) error {
-				if _, err := t.rehome(ctx, m, seg, i, func(d cluster.DriveID) bool { return slices.Contains(under, d) }); err != nil {
-					return err
-				}
-				return t.mend(ctx, seg.id, false)
+				return t.relocate(ctx, m, seg, i, func(d cluster.DriveID) bool { return slices.Contains(under, d) })
 			}, seg.id)
 		})
 	}

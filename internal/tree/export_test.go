@@ -1,10 +1,5 @@
 package tree
 
-import "shoal/internal/cell"
-
-// Addr is the leaf's cell.
-func (l Leaf) Addr() cell.Addr { return l.addr }
-
 // Move takes the step that a reader of key would take, if its leaf were in the way.
 func (t *Tree) Move(key []byte) error {
 	ctx := t.session.Context()

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -208,4 +209,18 @@ func (t *Tree) unlink(ctx context.Context, key []byte, dead pointer, level int) 
 		return n.try(Record{Key: key})
 	})
 	return err
+}
+
+// MergeEmpty merges away the empty leaves in [from, to). It is for a range that is emptied as fast as it is
+// filled, and is walked often. The sweep comes by only once in many hours.
+func (t *Tree) MergeEmpty(ctx context.Context, from, to []byte) error {
+	m := t.session.Map()
+	var failure error
+	err := t.Walk(ctx, from, to, t.Read, func(l Leaf, _, _ []byte) bool {
+		if l.n.count() == 0 && len(l.Low()) > 0 && !l.readOnly && !t.keeps(m, l.Low()) {
+			failure = t.merge(ctx, place{pointer: l.pointer(), node: l.n}, sparse)
+		}
+		return failure == nil
+	})
+	return cmp.Or(err, failure)
 }

@@ -14,6 +14,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -80,6 +81,9 @@ func (p place) leaf() Leaf { return Leaf{p.node, p.addr, p.readOnly} }
 func (l Leaf) ReadOnly() bool { return l.readOnly }
 
 func (l Leaf) pointer() pointer { return pointer{l.addr, l.n.birth()} }
+
+// Addr is the cell that the leaf was read from.
+func (l Leaf) Addr() cell.Addr { return l.addr }
 
 // Covers reports whether key belongs in this leaf.
 func (l Leaf) Covers(key []byte) bool { return l.n.covers(target{key: key}) }
@@ -315,6 +319,66 @@ func (t *Tree) Hint(ctx context.Context, key []byte) (l Leaf, fresh bool, err er
 	return p.leaf(), p.fresh, err
 }
 
+// Hinted is Hint, but sends nothing. It fails unless hints alone lead to the leaf.
+func (t *Tree) Hinted(key []byte) (_ Leaf, isFound bool) {
+	p := t.findHinted(key, 0)
+	return p.leaf(), p.holds(target{key: key}, 0)
+}
+
+// findHinted is find, but sends nothing. Where hints end, it returns a place that does not hold the key.
+func (t *Tree) findHinted(key []byte, level int) place {
+	p := t.hinted(rootPointer)
+	for p.alive() && p.level() > level {
+		i := p.route(target{key: key})
+		if i < 0 {
+			return place{}
+		}
+		p = t.hinted(p.child(i))
+		for p.alive() && len(p.high()) > 0 && bytes.Compare(key, p.high()) >= 0 {
+			p = t.hinted(p.right())
+		}
+	}
+	return p
+}
+
+// HintedNext guesses where the leaf after that of key begins. It sends nothing, and returns nothing if hints do not tell.
+func (t *Tree) HintedNext(key []byte) []byte {
+	at := target{key: key}
+	parent := t.findHinted(key, 1)
+	if !parent.holds(at, 1) {
+		return nil
+	}
+	if i := parent.route(at) + 1; i < parent.count() {
+		return parent.key(i)
+	}
+	return parent.high()
+}
+
+// Runs divides keys into runs [from, to) that probably share a leaf. It judges by hints of the leaves' parents,
+// and sends nothing. A key for which it has none is a run by itself.
+func (t *Tree) Runs(keys [][]byte) iter.Seq2[int, int] {
+	leafOf := func(key []byte) pointer {
+		switch p := t.findHinted(key, 1); {
+		case p.holds(target{key: key}, 1):
+			return p.child(p.route(target{key: key}))
+		case p.alive() && p.level() == 0:
+			return p.pointer
+		}
+		return pointer{}
+	}
+	return func(yield func(from, to int) bool) {
+		for from, to := 0, 0; from < len(keys); from = to {
+			leaf := leafOf(keys[from])
+			for to++; to < len(keys) && leaf != (pointer{}) && leafOf(keys[to]) == leaf; {
+				to++
+			}
+			if !yield(from, to) {
+				return
+			}
+		}
+	}
+}
+
 // Read returns the leaf that covers key, as it was at some time during the call.
 func (t *Tree) Read(ctx context.Context, key []byte) (Leaf, error) {
 	at := target{key: key, isReading: true}
@@ -344,7 +408,21 @@ func (t *Tree) Reread(ctx context.Context, keys [][]byte, past []Leaf) ([]Leaf, 
 
 // readAt reads the leaves for keys, which are probably where pointers say.
 func (t *Tree) readAt(ctx context.Context, keys [][]byte, pointers []pointer) ([]Leaf, error) {
-	if len(keys) == 0 {
+	places, err := t.fetchAll(ctx, pointers)
+	leaves := make([]Leaf, len(keys))
+	for i := 0; i < len(keys) && err == nil; i++ {
+		if p := places[i]; p.holds(target{key: keys[i]}, 0) {
+			leaves[i] = p.leaf()
+		} else {
+			leaves[i], err = t.Read(ctx, keys[i])
+		}
+	}
+	return leaves, err
+}
+
+// fetchAll reads what pointers lead to now, in one round trip. That may be no node.
+func (t *Tree) fetchAll(ctx context.Context, pointers []pointer) ([]place, error) {
+	if len(pointers) == 0 {
 		return nil, nil
 	}
 	addrs := make([]cell.Addr, len(pointers))
@@ -352,15 +430,14 @@ func (t *Tree) readAt(ctx context.Context, keys [][]byte, pointers []pointer) ([
 		addrs[i] = p.addr
 	}
 	pages, err := t.cells.ReadAll(ctx, addrs)
-	leaves := make([]Leaf, len(keys))
-	for i := 0; i < len(keys) && err == nil; i++ {
-		if p := (place{pointer: pointers[i], node: pages[i].Body()}); p.holds(target{key: keys[i]}, 0) {
-			leaves[i] = p.leaf()
-		} else {
-			leaves[i], err = t.Read(ctx, keys[i])
-		}
+	if err != nil {
+		return nil, err
 	}
-	return leaves, err
+	places := make([]place, len(pointers))
+	for i, p := range pointers {
+		places[i] = place{pointer: p, node: pages[i].Body()}
+	}
+	return places, nil
 }
 
 // Settle is Read, but first completes any change to the leaf that has begun.
@@ -393,15 +470,29 @@ func (t *Tree) RaiseAbove(ctx context.Context, key []byte, floor uint64) (Leaf, 
 // called many times, must not block, and must not keep the leaf. An error means
 // that nothing was changed, unless the session has ended.
 func (t *Tree) Apply(ctx context.Context, first, last []byte, decide func(Leaf) ([]Record, error)) error {
-	return t.apply(ctx, first, last, decide, false)
+	return t.apply(ctx, first, last, decide, parting)
+}
+
+// ApplyInPassing is Apply for records that are unlikely to be changed again soon. Lost races do not split their leaf.
+func (t *Tree) ApplyInPassing(ctx context.Context, first, last []byte, decide func(Leaf) ([]Record, error)) error {
+	return t.apply(ctx, first, last, decide, passing)
 }
 
 // ApplyAndRaise is Apply, and if it changes anything, also Raise in the same CAS.
 func (t *Tree) ApplyAndRaise(ctx context.Context, first, last []byte, decide func(Leaf) ([]Record, error)) error {
-	return t.apply(ctx, first, last, decide, true)
+	return t.apply(ctx, first, last, decide, raising)
 }
 
-func (t *Tree) apply(ctx context.Context, first, last []byte, decide func(Leaf) ([]Record, error), raise bool) error {
+// A manner is that of Apply, ApplyInPassing or ApplyAndRaise.
+type manner uint8
+
+const (
+	parting manner = iota
+	passing
+	raising
+)
+
+func (t *Tree) apply(ctx context.Context, first, last []byte, decide func(Leaf) ([]Record, error), how manner) error {
 	var refusal error
 	tries := 0
 	_, err := t.edit(ctx, target{key: first}, 0, func(n node) verdict {
@@ -413,11 +504,12 @@ func (t *Tree) apply(ctx context.Context, first, last []byte, decide func(Leaf) 
 			return verdict{}
 		}
 		v := n.try(changes...)
-		if raise && v.changed {
+		if how == raising && v.changed {
 			n.raiseBarrierAbove(0)
 		}
 		tries++
-		if tries > contendedAfter && v.changed && bytes.Equal(first, last) && !t.IsShared(first) {
+		isContended := tries > contendedAfter && how != passing
+		if isContended && v.changed && bytes.Equal(first, last) && !t.IsShared(first) {
 			v.cuts = n.inside(t.betweenUnits(n, [][]byte{bytes.Clone(first)}), 1)
 		}
 		return v

@@ -3,6 +3,7 @@ package tree
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -69,14 +70,46 @@ func (t *Tree) starts(ctx context.Context, from, to []byte, limit int) ([][]byte
 	return starts, nil
 }
 
-// ReadAll reads the leaves that cover sorted keys, in about one round trip. It
-// goes by parents, so it misses any leaf that those have not heard of.
+// ReadAll reads the leaves that cover sorted keys, in about one round trip. Where hints of their parents are
+// stale it takes a few more, however many those are. The leaves are in no order, and some may overlap.
 func (t *Tree) ReadAll(ctx context.Context, keys [][]byte) ([]Leaf, error) {
-	leaves, err := t.readVia(ctx, keys, t.lacksHint)
-	if err != nil {
-		return nil, err
+	leaves, missed, err := t.readVia(ctx, keys, t.lacksHint)
+	if err != nil || missed == nil {
+		return leaves, err
 	}
-	var missed [][]byte
+	more, missed, err := t.readVia(ctx, missed, func(cell.Addr) bool { return true })
+	leaves = append(leaves, more...)
+	// Even their parents have not heard of the rest.
+	for some := range slices.Chunk(missed, maxReadAhead) {
+		if err != nil {
+			break
+		}
+		more, err = gather(ctx, some, t.Read)
+		leaves = append(leaves, slices.CompactFunc(more, func(a, b Leaf) bool { return err == nil && a.Is(b) })...)
+	}
+	return leaves, err
+}
+
+func (t *Tree) lacksHint(a cell.Addr) bool { return t.cells.Hint(a) == nil }
+
+// readVia reads the leaves that parents lead to, after those parents that are due. It also returns the keys that none of them covers.
+func (t *Tree) readVia(ctx context.Context, keys [][]byte, due func(parent cell.Addr) bool) (leaves []Leaf, missed [][]byte, _ error) {
+	if err := t.readParents(ctx, keys, due); err != nil {
+		return nil, nil, err
+	}
+	_, pointers, err := t.locate(ctx, keys, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	places, err := t.fetchAll(ctx, pointers)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, p := range places {
+		if p.alive() && p.level() == 0 {
+			leaves = append(leaves, p.leaf())
+		}
+	}
 	rest := leaves
 	for _, key := range keys {
 		for len(rest) > 1 && bytes.Compare(rest[1].Low(), key) <= 0 {
@@ -86,25 +119,7 @@ func (t *Tree) ReadAll(ctx context.Context, keys [][]byte) ([]Leaf, error) {
 			missed = append(missed, key)
 		}
 	}
-	if missed == nil {
-		return leaves, nil
-	}
-	more, err := t.readVia(ctx, missed, func(cell.Addr) bool { return true })
-	return append(leaves, more...), err
-}
-
-func (t *Tree) lacksHint(a cell.Addr) bool { return t.cells.Hint(a) == nil }
-
-// readVia reads leaves, after those of their parents that are due.
-func (t *Tree) readVia(ctx context.Context, keys [][]byte, due func(parent cell.Addr) bool) ([]Leaf, error) {
-	if err := t.readParents(ctx, keys, due); err != nil {
-		return nil, err
-	}
-	firsts, leaves, err := t.locate(ctx, keys, 0)
-	if err != nil {
-		return nil, err
-	}
-	return t.readAt(ctx, firsts, leaves)
+	return leaves, missed, nil
 }
 
 // readParents renews the hints that are due. Scattered keys have hundreds of parents, too many to fetch one by one.

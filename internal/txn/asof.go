@@ -73,7 +73,7 @@ func (db *DB) scanAsOf(ctx context.Context, from, to []byte, visit Visitor) erro
 		if bytes.Equal(key, visited) {
 			return proceed, nil
 		}
-		value, err := db.seenBy(ctx, p.cut, r)
+		value, _, err := db.seenBy(ctx, p.cut, r)
 		if errors.Is(err, errResolved) {
 			return reread, nil
 		}
@@ -87,27 +87,27 @@ func (db *DB) scanAsOf(ctx context.Context, from, to []byte, visit Visitor) erro
 
 var errResolved = errors.New("the intent has been resolved")
 
-// seenBy returns the value in r if a cut sees that, and otherwise nil.
-func (db *DB) seenBy(ctx context.Context, cut uint64, r Record) ([]byte, error) {
+// seenBy returns the value in r if a cut sees that, and otherwise nil. born is the latest cut when it was written.
+func (db *DB) seenBy(ctx context.Context, cut uint64, r Record) (value []byte, born uint64, _ error) {
 	if isVersion(r.Value) {
 		v, err := db.parseVersion(r)
 		if err != nil || !v.IsSeenBy(cut) {
-			return nil, err
+			return nil, 0, err
 		}
-		return v.Value, nil
+		return v.Value, v.Born, nil
 	}
 	encoded, in, err := parse(r.Key, r.Value)
 	if in != nil {
 		encoded, err = db.passIntent(ctx, cut, r, in)
 	}
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	rec, err := db.checked(r.Key, encoded)
 	if err != nil || rec.born >= cut || !db.keeps(r.Key, rec.value) {
-		return nil, err
+		return nil, 0, err
 	}
-	return rec.value, nil
+	return rec.value, rec.born, nil
 }
 
 // passIntent returns the old record or the new. Either will do for a transaction from after the cut, which has

@@ -114,18 +114,24 @@ func (db *DB) isFinished(t id) bool {
 
 // carryOut resolves whatever intents some decisions still have.
 func (db *DB) carryOut(ctx context.Context, decisions []*decision) error {
-	errs := make([]error, len(decisions))
-	sideBySide(len(decisions), func(i int) {
-		if d := decisions[i]; !db.isFinished(d.id) {
-			errs[i] = db.resolve(ctx, d.id, committed, d.keys)
+	var parts []decision
+	for _, d := range decisions {
+		if db.isFinished(d.id) {
+			continue
 		}
-	})
+		// Otherwise it would take a read of the first key's leaf to learn that they are apart.
+		for from, to := range db.tree.Runs(d.keys) {
+			parts = append(parts, decision{id: d.id, keys: d.keys[from:to]})
+		}
+	}
+	errs := make([]error, len(parts))
+	sideBySide(len(parts), func(i int) { errs[i] = db.resolve(ctx, parts[i].id, committed, parts[i].keys) })
 	return errors.Join(errs...)
 }
 
 // forget drops the decision of a transaction that has no intents left.
 func (db *DB) forget(ctx context.Context, anchor []byte, t id) error {
-	return db.tree.Apply(ctx, anchor, anchor, func(leaf tree.Leaf) ([]tree.Record, error) {
+	return db.tree.ApplyInPassing(ctx, anchor, anchor, func(leaf tree.Leaf) ([]tree.Record, error) {
 		d, err := decisionIn(anchor, leaf.Get(anchor))
 		if d == nil || d.id != t {
 			return nil, err

@@ -5,6 +5,9 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/cell"
 	"shoal/internal/tree"
@@ -97,7 +100,48 @@ func (db *DB) ScanVersions(ctx context.Context, from, to []byte, visit func(Vers
 // SettleVersions is to ScanVersions what Settle is to Scan. It misses no value that was there
 // throughout the call, even if that became a version meanwhile.
 func (db *DB) SettleVersions(ctx context.Context, from, to []byte, visit func(Version) bool) error {
-	return db.walkVersions(ctx, from, to, db.tree.Settle, db.tree.Settle, func(r Record) (step, error) {
+	return db.settleVersions(ctx, from, to, db.tree.Settle, visit)
+}
+
+// SettleVersionsOfEach is SettleVersions for many ranges. Neighbours in the list share the settling
+// of their leaf, and up to limit leaves are worked on at once. visit is given the range's index.
+func (db *DB) SettleVersionsOfEach(ctx context.Context, ranges []Range, limit int, visit func(int, Version)) error {
+	starts := make([][]byte, len(ranges))
+	for i, r := range ranges {
+		starts[i] = r.From
+	}
+	var runs errgroup.Group
+	runs.SetLimit(limit)
+	for first, end := range db.tree.Runs(starts) {
+		runs.Go(func() error {
+			var last atomic.Pointer[tree.Leaf] // A walk gets several leaves at once.
+			settleOnce := func(ctx context.Context, key []byte) (tree.Leaf, error) {
+				if leaf := last.Load(); leaf != nil && leaf.Covers(key) {
+					return *leaf, nil
+				}
+				leaf, err := db.tree.Settle(ctx, key)
+				if err == nil {
+					last.Store(&leaf)
+				}
+				return leaf, err
+			}
+			for i := first; i < end; i++ {
+				err := db.settleVersions(ctx, ranges[i].From, ranges[i].To, settleOnce, func(v Version) bool {
+					visit(i, v)
+					return true
+				})
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return runs.Wait()
+}
+
+func (db *DB) settleVersions(ctx context.Context, from, to []byte, access tree.Access, visit func(Version) bool) error {
+	return db.walkVersions(ctx, from, to, access, db.tree.Settle, func(r Record) (step, error) {
 		// A malformed intent is reported below.
 		if _, in, _ := parse(r.Key, r.Value); in != nil {
 			return reread, db.clear(ctx, r.Key, in)

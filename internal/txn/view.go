@@ -15,6 +15,7 @@ type View struct {
 	ctx    context.Context
 	past   past
 	leaves []tree.Leaf // by Low
+	guess  *guess      // or nil, unless it reads only hints
 }
 
 // maxViewLeaves bounds the leaves that a view keeps, beyond those of one call of
@@ -31,13 +32,34 @@ func (v *View) makeRoom() {
 // Forget drops the leaves, so that what is read from now on was current at some moment since.
 func (v *View) Forget() { v.leaves = nil }
 
+// ForgetAllBut is Forget, but keeps the leaf that covers key. What is read from now on is no older than that.
+func (v *View) ForgetAllBut(key []byte) {
+	if i, held := v.search(key); held {
+		v.leaves = []tree.Leaf{v.leaves[i-1]}
+	} else {
+		v.Forget()
+	}
+}
+
+// Holds reports whether the view has the leaf that covers key.
+func (v *View) Holds(key []byte) bool {
+	_, held := v.search(key)
+	return held
+}
+
+// Leaves counts those that the view holds.
+func (v *View) Leaves() int { return len(v.leaves) }
+
 // View starts a view, for use by one goroutine.
 func (db *DB) View(ctx context.Context) *View { return &View{db: db, ctx: ctx, past: pastOf(ctx)} }
 
-func (v *View) isPast(key []byte) bool { return v.db.isPast(v.past, key) }
+func (v *View) isPast(key []byte) bool { return v.guess == nil && v.db.isPast(v.past, key) }
 
 // Prefetch reads the leaves that cover keys, in about one round trip.
 func (v *View) Prefetch(keys [][]byte) error {
+	if v.guess != nil {
+		return nil
+	}
 	v.makeRoom()
 	if err := v.prefetchPast(keys); err != nil {
 		return err
@@ -46,6 +68,9 @@ func (v *View) Prefetch(keys [][]byte) error {
 		_, held := v.search(key)
 		return held || v.isPast(key)
 	})
+	if len(keys) == 0 {
+		return nil
+	}
 	slices.SortFunc(keys, bytes.Compare)
 	leaves, err := v.db.tree.ReadAll(v.ctx, keys)
 	if err != nil {
@@ -82,13 +107,26 @@ func (v *View) leaf(key []byte) (tree.Leaf, error) {
 	if i, held := v.search(key); held {
 		return v.leaves[i-1], nil
 	}
-	leaf, err := v.db.tree.Read(v.ctx, key)
+	var leaf tree.Leaf
+	var err error
+	if v.guess != nil {
+		leaf, err = v.hintedLeaf(key)
+	} else {
+		leaf, err = v.db.tree.Read(v.ctx, key)
+	}
 	if err == nil {
 		v.makeRoom()
 		i, _ := v.search(leaf.Low())
 		v.leaves = slices.Insert(v.leaves, i, leaf)
 	}
 	return leaf, err
+}
+
+func (v *View) recordOf(ctx context.Context, key []byte, s stored) (record, error) {
+	if v.guess != nil {
+		return v.hintedRecordOf(ctx, key, s)
+	}
+	return v.db.recordOf(ctx, key, s)
 }
 
 // Get returns a record's value, or nil.
@@ -100,7 +138,7 @@ func (v *View) Get(key []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	rec, err := v.db.recordOf(v.ctx, key, leaf.Get(key))
+	rec, err := v.recordOf(v.ctx, key, leaf.Get(key))
 	RequestOf(v.ctx).meetRecord(key, rec, unstamped)
 	return rec.value, err
 }
@@ -120,19 +158,9 @@ func reaches(leaf tree.Leaf, to []byte) bool {
 }
 
 // Scan visits the records in [from, to).
-func (v *View) Scan(from, to []byte, visit Visitor) error {
-	if v.isPast(from) {
-		return v.db.scanAsOf(v.ctx, from, to, visit)
+func (v *View) Scan(from, to []byte, visit Visitor) (err error) {
+	for from != nil && err == nil {
+		from, err = v.ScanHeld(Range{from, to}, visit)
 	}
-	for {
-		leaf, err := v.leaf(from)
-		if err != nil {
-			return err
-		}
-		finished := visitLeaves(v.ctx, v.db.recordOf, visit, &err)(leaf, from, to)
-		if !finished || reaches(leaf, to) {
-			return err
-		}
-		from = leaf.High()
-	}
+	return err
 }

@@ -2,33 +2,26 @@ package upkeep
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"shoal/internal/changelog"
 	"shoal/internal/lifecycle"
 )
 
-const (
-	// lifecyclePiece falls to the one session that applies the lifecycle rules of all buckets.
-	// A bucket is walked in order, so a budget shared out among 80 would leave each too little.
-	lifecyclePiece = 1<<64 - 2
-	ownershipPoll  = 5 * time.Second
-	// keysPerPage turns the sweep's rate into one for keys.
-	keysPerPage = 4
-)
+// lifecyclePiece falls to the one session that begins the walks of all buckets.
+const lifecyclePiece = 1<<64 - 2
 
 func (k *keeper) keepExpiring(ctx context.Context, changes *changelog.Log) {
-	expirer := &lifecycle.Expirer{FS: k.fs, Now: k.session.Now, Pay: k.payForKeys, Changes: changes}
+	const ownershipPoll = 5 * time.Second
+	expirer := &lifecycle.Expirer{FS: k.fs, Now: k.session.Now, Changes: changes}
+	defer expirer.Wait()
+	k.fs.Jobs().Define(lifecycle.Job, expirer.Open)
 	k.repeat(ctx, "expire objects", func(ctx context.Context) (time.Duration, error) {
 		if !k.session.Owns(lifecyclePiece) {
-			return ownershipPoll, nil
+			return ownershipPoll, expirer.Failure()
 		}
-		return expirer.Step(ctx)
+		pause, err := expirer.Begin(ctx)
+		return pause, errors.Join(err, expirer.Failure())
 	})
-}
-
-// payForKeys holds the cluster to a rate that grows with its drives, and yields to clients as the sweep does.
-func (k *keeper) payForKeys(ctx context.Context, keys int) error {
-	rate := keysPerPage * max(minSweepRate, sweepRatePerDrive*len(k.session.Map().Drives))
-	return k.db.Foreground().Rest(ctx, time.Duration(keys)*time.Second/time.Duration(rate), sweepYield-1)
 }

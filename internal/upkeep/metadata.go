@@ -13,6 +13,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/pace"
 	"shoal/internal/txn"
+	"shoal/internal/worklist"
 )
 
 const (
@@ -143,8 +144,7 @@ func (k *keeper) sweep(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
-	_, sessions, _ := k.session.Seat()
-	perBurst := time.Duration(sweepBurst*sessions) * time.Second / time.Duration(max(minSweepRate, sweepRatePerDrive*len(m.Drives)))
+	perBurst := k.timeToSweep(sweepBurst)
 	pages := 0
 	rest := func() {
 		pages++
@@ -171,4 +171,25 @@ func (k *keeper) sweep(ctx context.Context) (time.Duration, error) {
 		}
 	}
 	return time.Until(start.Add(sweepPeriod * 3 / 4)), err
+}
+
+// timeToSweep returns how long this session should take over so many pages.
+func (k *keeper) timeToSweep(pages int) time.Duration {
+	_, sessions, _ := k.session.Seat()
+	rate := max(minSweepRate, sweepRatePerDrive*len(k.session.Map().Drives))
+	return time.Duration(pages*sessions) * time.Second / time.Duration(rate)
+}
+
+// saveWorkList gives each session its own moment, since all write to the end of one list.
+func (k *keeper) saveWorkList(ctx context.Context) (time.Duration, error) {
+	err := k.fs.SaveWorkList(ctx)
+	return untilOwnMoment(k.session, worklist.Period), err
+}
+
+// sweepListed has a budget of its own, as large as that of sweep.
+func (k *keeper) sweepListed(ctx context.Context) (time.Duration, error) {
+	perLeaf := k.timeToSweep(worklist.MaxVisits)
+	return worklist.Period, k.fs.SweepListed(ctx, func() {
+		_ = k.db.Foreground().Rest(ctx, perLeaf, sweepYield-1) // The visit watches ctx.
+	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/cluster"
 	"shoal/internal/fs"
+	"shoal/internal/job"
 	"shoal/internal/keyspace"
 	"shoal/internal/project"
 )
@@ -62,11 +63,16 @@ func (a *accountant) recount(ctx context.Context) (time.Duration, error) {
 	err := a.fs.Ledger().RecountDue(ctx)
 	// A checkpoint ends for all sessions at once, and they would all race for their
 	// project's total. So each has its own moment in the period, by its seat.
-	index, of, _ := a.session.Seat()
-	period := max(recountPeriod, time.Duration(of)*recountSlot)
+	_, of, _ := a.session.Seat()
+	return untilOwnMoment(a.session, max(recountPeriod, time.Duration(of)*recountSlot)), err
+}
+
+// untilOwnMoment spreads the sessions evenly over a period.
+func untilOwnMoment(s *cluster.Session, period time.Duration) time.Duration {
+	index, of, _ := s.Seat()
 	mine := period * time.Duration(index) / time.Duration(of)
-	sinceMine := time.Duration(a.session.Now().Add(-mine).UnixNano()) % period
-	return period - sinceMine, err
+	sinceMine := time.Duration(s.Now().Add(-mine).UnixNano()) % period
+	return period - sinceMine
 }
 
 // inherit has one session count what those that have been evicted may have changed.
@@ -76,7 +82,7 @@ func (a *accountant) inherit(ctx context.Context) (time.Duration, error) {
 	if now == a.inheritedAt || !a.session.Owns(uint64(keyspace.DirtyZones)) {
 		return inheritPoll, nil
 	}
-	err := a.fs.Ledger().Inherit(ctx)
+	err := a.fs.InheritAccounts(ctx)
 	if err == nil {
 		a.inheritedAt = now
 	}
@@ -125,7 +131,10 @@ func (a *accountant) finishAdoptions(ctx context.Context) (time.Duration, error)
 	var failures error
 	for _, id := range a.fs.Ledger().Remembered() {
 		if a.session.Owns(uint64(id)) {
-			failures = errors.Join(failures, a.fs.Adopt(ctx, fs.Ino(id)), a.fs.EndForewarning(ctx, fs.Ino(id)))
+			if err := a.fs.Adopt(ctx, fs.Ino(id)); !errors.Is(err, job.ErrCancelled) {
+				failures = errors.Join(failures, err)
+			}
+			failures = errors.Join(failures, a.fs.EndForewarning(ctx, fs.Ino(id)))
 		}
 	}
 	return adoptionPeriod, failures

@@ -12,6 +12,11 @@ func (k *keeper) trim(ctx context.Context) (time.Duration, error) {
 	return 500 * time.Millisecond, k.fs.TrimNew(ctx)
 }
 
+// narrowMarks looks often, since a diff waits for it after a snapshot. It mostly finds nothing to do, and then reads nothing.
+func (k *keeper) narrowMarks(ctx context.Context) (time.Duration, error) {
+	return 100 * time.Millisecond, k.fs.Marker().Tend(ctx)
+}
+
 func (k *keeper) keepsSnapshots() bool { return k.session.Owns(uint64(keyspace.Snapshots)) }
 
 // tendSnapshots seldom looks before the first cut, when it can find only the record of a command that has died.

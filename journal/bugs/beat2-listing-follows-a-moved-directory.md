@@ -15,7 +15,7 @@ Found by a tester of S3, with no fault.
 **Test.** `internal/fs`: `AListingShowsNothingThatWasSavedElsewhere`.
 
 **Cost.** In `test/costs` a page takes 5 round trips, where it took 4. One that descends takes another, and reads the inodes of its directories twice.
-A batch with files that have lost another of their names takes one more. The ops and times in `docs/costs.md` are from before.
+A batch with files that have lost another of their names takes one more. The ops and times in `docs/internals/costs.md` are from before.
 
 **SHELF1.** The tester of this fix found that a link to a directory was dropped from a listing if it was turned, and its old target was then moved. With a delete that had always been so.
 Such a link is now a common prefix whatever its target holds, even if that is an implied directory with no keys. The test is `AListingKeepsALinkThatIsTurnedMeanwhile`.

@@ -13,4 +13,4 @@
 **Left.** A waiting batch of 1,000 short keys still holds 0.3 MiB. So about 200 of them, from two access keys, fill that share of a front-end with 512 MiB. By reading, about 1,700 limited transfers do the same to theirs.
 With 32 such batches at a front-end with 32 MiB, the listing did not wait. A batch's first price is higher than a listing's, so those that cannot get in may leave it room.
 
-**Marked test of what is left.** `TestAListingDoesNotWaitBehindManyBatchesOfALimitedProject` in `internal/s3`. Its batches are short, and so cost hardly more than a listing at first. 400 of them, from four access keys, stall a front-end with 32 MiB.
+**That was ended** by [bounding what a project at its limit holds](../design/memory-of-limited-projects.md). The test is `TestAListingDoesNotWaitBehindManyBatchesOfALimitedProject` in `internal/s3`. Its batches are short, and so cost hardly more than a listing at first. 400 of them, from four access keys, stalled a front-end with 32 MiB.

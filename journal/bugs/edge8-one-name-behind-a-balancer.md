@@ -67,3 +67,6 @@ The machine that has booted mounts afresh in both runs. So the cluster gets the 
 To release it in neither would end recovery after a crash for every client, since a front-end cannot see that there is a NAT.
 
 `TestARebootReleasesNoLockOfAnotherMachineWithTheSameNameAndAddress` is run 2, and is expected to fail.
+
+**Tried and not kept.** The review of 25d8cf4e proposed ENOLCK for a second live sender of one name and address. [That patch](edge8-one-live-sender.patch) failed three tests of machines that now share locks rightly.
+A machine that has mounted again is a second sender too. And the marked test still failed, since B need not be a live sender when it reports its reboot.

@@ -13,6 +13,21 @@ Tags [lost data with Linux](edge8-tagged-handles.patch), which caches a file onc
 
 **Price.** 8 bytes in each handle of libnfs. **Test.** `TestProcessesOfLibnfsAreNotTakenForEachOther` in `internal/nfs`.
 
-**Left.** Mounts from before `shoal upgrade` have no tag. Nor has a program that gives libnfs another machine name, and then only processes that give the same one can be confused.
+## A machine name of the program's own
 
-**Marked test of what is left.** `TestProcessesThatGiveLibnfsOneNameAreNotTakenForEachOther` in `internal/nfs`.
+That fix knew libnfs only by the name `libnfs`, which `nfs_set_auth` can change.
+
+| Option | Outcome |
+|---|---|
+| Tag every client but Linux and Shoal's own, as the review of 25d8cf4e proposed | Not built. Linux is known by a stamp of 0, which kernels before 5.1 do not send. They would get tags, and with them [lose appends](edge8-one-name-behind-a-balancer.md) |
+| Look for an xid that is close to the stamp, since libnfs makes both from the uptime | Not built. It is a guess, and fails if the program sets its credential late |
+| Look at the NULL call before MOUNT | Kept. Through a logging relay, libnfs 4.0.0 sent it with AUTH_SYS, and Linux 6.1 with AUTH_NONE |
+
+So a connection that began with a NULL call under AUTH_SYS gets a tag too, unless its stamp is Linux's or Shoal's. libnfs with the name `worker` then got a handle of 36 bytes, and Linux one of 28.
+No kernel before 5.1 was tried. Two mounts by busybox on Linux 6.1 got 28 bytes too, and shared their cache.
+
+**A wrong step.** The first version looked where calls get their tickets. It passed its test and did nothing for the real libnfs, whose NULL call is a stranger's, and gets none.
+
+**Tests.** `TestProcessesThatGiveLibnfsOneNameAreNotTakenForEachOther` and `TestAnOldLinuxGetsOneHandleForAllItsMounts`.
+
+A mount keeps the handles that it was given, so one that was made before the upgrade gets its tag only when it mounts again.

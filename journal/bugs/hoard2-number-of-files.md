@@ -6,4 +6,6 @@ Directories, links, the metadata of objects and unfinished uploads with no parts
 **What is left to try.** A limit on inodes, as XFS has. That needs a new field in a project's record, and its tallies must count directories and further names, which they do not.
 To charge each inode a fixed number of bytes would need neither field nor option, but would change what `du` says, and put existing projects over their quotas.
 
-**HOARD5 and HOARD6** fill the metadata with records that last two minutes: the tombstones of renames, and the receipts of writes. No fix has been built. Their marked tests are in `test/projects/open_bugs_test.go`.
+**HOARD5 and HOARD6** fill the metadata with records that last two minutes: the tombstones of renames, and the receipts of writes. Their marked tests are in `test/projects/open_bugs_test.go`.
+
+[A patch that samples the metadata](../design/metadata-quotas.md) stops all three, and is not yet sound.

@@ -14,3 +14,7 @@ Nothing rests on that but progress. The mount checks that each part has landed j
 **Tests.** `test/mount/largeappend_test.go`.
 
 **Left.** A failed append leaves its first parts in the file, and readers can see those before the rest. A mount that may not trace knows no length, and none does for `io_uring`, AIO or `sendfile`. Those appends can still be torn with no error.
+
+**Tried and not kept.** [A patch](limit9-full-parts-have-more.patch) takes a full-sized append of unknown length for a first part, and the marked test then passes.
+But a record of exactly 1 MiB looks the same. After one, through a mount that cannot see its callers, another machine's append waited for 2.0 s in place of 7 ms, and the program's next record got EIO for good.
+That is what `dd bs=1M oflag=append` does in a container. Without the EIO, the record would still be torn in silence whenever the turn is lost. And a part of 256 small pieces has no size that gives it away.

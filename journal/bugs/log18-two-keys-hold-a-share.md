@@ -4,6 +4,6 @@
 
 **Cause.** [The limit](../design/admission.md) is for each key. Two can hold the whole of one share, for as long as each transfer moves 128 KiB a second.
 
-**A fix to try.** A limit for the sum.
+**Fix.** [A client's bound is a multiple of what it leaves free](../design/memory-of-limited-projects.md).
 
-**It is open.** No fix has been built. `scripts/open-bugs.sh LOG18` runs its marked test.
+**Test.** `TwoClientsLeaveRoomInAShareForAThird` in `internal/flow`.

@@ -1,6 +1,6 @@
 # LOSTWRITE1: two drives silently lose the same write of a page
 
-**Found by** the model of [lookups from one copy](../design/one-copy-lookups.md). It is open.
+**Found by** the model of [lookups from one copy](../design/one-copy-lookups.md). It is [fixed](#the-fix).
 
 **How it shows.** Two running drives ack an update of a page, and then show the old page again, with no restart and no error. Only two drives are at fault, so promises 1 and 2 should hold.
 
@@ -9,7 +9,9 @@
 
 One such drive does no harm. Nor do two that lose a write in a restart, since those are then suspect.
 
-**Test.** `internal/cell`: `AnAckedUpdateSurvivesTwoDrivesThatLoseItSilently`. It runs [the model check](../design/cell-model.md) on `quiet:u:L,L:0:5` and `quiet:u,u:L,L:0:3`.
+**Test.** `internal/cell`: `AnAckedUpdateSurvivesTwoDrivesThatLoseItSilently`. It runs [the model check](../design/cell-model.md) on `quiet:u:L,L:0:5` and `quiet:u,u:L@.,L@.:0:3`, and makes sure that both fail on drives with no memory.
+The marked test had `quiet:u,u:L,L:0:3`, where writes are also lost in mid-call. That passes too, but after 4,961,109 states and 81 s, so it is among those of `-deep`.
+Also `AStaleWriterCannotUndoAnUpdateThatTwoDrivesHaveLost`, and in `internal/enclosure`, `AVersionThatTheDiskHasLostReadsAsABadSector`.
 
 ## What was tried
 
@@ -37,4 +39,23 @@ Either *x* was acked, and the third drive lost it and then took *y*. Or *y* was 
 | Option | |
 |---|---|
 | Swap the three members strictly one after another, and believe the last | Every update would take three trips and three syncs in series, where it takes one or two |
-| An enclosure remembers a checksum of each header that it has written, and reports a copy that differs as rotten | The likely fix. It changes no protocol, but takes eight bytes of memory for each page, and an enclosure knows nothing of pages today. It is rule 6 of [that design](../design/one-copy-lookups.md#the-design) |
+| An enclosure remembers a checksum of each header that it has written, and reports a copy that differs as rotten | **Chosen.** It changes no protocol, but takes eight bytes of memory for each page, and an enclosure knows nothing of pages today. It is rule 6 of [that design](../design/one-copy-lookups.md#the-design) |
+
+## The fix
+
+`internal/fabric/versions`. A drive keeps a checksum of the 24 bytes at the start of each page that a CAS has compared and replaced. Bytes that differ are shown as 0xff, like a bad sector, which cells already mend.
+
+| How the drive knows a header | |
+|---|---|
+| A flag in the request | The request's header is full, and the swaps of older front-ends would go unremembered |
+| **By the comparison's length and place** | Chosen. It needs no feature, and protects a page as soon as its enclosures have been upgraded |
+
+| What it does on a difference | |
+|---|---|
+| Restart the drive | That would forget every other checksum |
+| Keep whole headers, and show the right one | 24 bytes a page, and rot of the header on the disk would be hidden until a restart |
+| **Show a bad sector** | Chosen. The drive is then doubted and verified, as for any rot |
+
+The checksum is not a CRC: a header ends in its own, so all of a page's versions would have the same one.
+
+A restart forgets the checksums. It also begins a new configuration, in which a reader takes the newest copy, and no hint is the base of a swap: `quiet:uu:L,L,SP:0:6` passes.

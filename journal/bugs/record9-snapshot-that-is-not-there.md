@@ -14,3 +14,7 @@
 **What is left.** A virtual machine that is paused with its clock can still serve the snapshot's own bytes for a moment.
 
 **Marked test of what is left.** `TestAMachineThatWasPausedWithItsClockServesNoDeletedSnapshot` in `test/projects`. It only models the pause, by leaving out the deletion's wait.
+
+**Tried and not kept.** [A patch](record9-confirm-each-read.patch) reads the snapshot's record beside each read, and the marked test then passes. A snapshot's pages are otherwise served from hints, with no message at all.
+With a delay of 1 ms in the simulation, a warm GETATTR in a snapshot went from 0 to 1.4 ms, which is what a live one takes. Worse, every read of a corpus from a snapshot would go to the three drives of one leaf.
+A front-end whose clock has stood still can learn of that only by a message, so no fix is free.

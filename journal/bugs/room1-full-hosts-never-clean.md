@@ -16,3 +16,6 @@ It is open. A tester of full clusters found it at 613619b0.
 So even deleting everything may not bring writing back. In virtual time, with a quarter of every stripe skipped, 12 MiB could not be written where 40 had been deleted. With no holes they could.
 On real processes that skipped at random, 158 MiB were deleted and 49 written again. With enclosures that stopped in turn writing did resume, but the hosts had filled at 65 MiB, against 189 with no fault.
 That figure includes the garbage of overdue stripes, and of 68 requests that timed out and were sent again. Punching a freed zone out of its file would cure this case, but drives can wipe only Fast.
+
+Three cures within package `stripe` were thought through, and none would do. Not counting such zones as written strands the room that they do have. Skipping the strips that were refused wastes the rows of each try,
+since a row is encoded only once. Filling holes with zeros sends them over the very links that were skipped. So it needs a verb that punches Bulk under a zone's guard, and a feature.

@@ -7,5 +7,6 @@
 **Cause.** A download pays for the share of memory for downloads, and keeps that while it waits for each further turn (`keepTurn` in `s3/fair.go`). 568 of them fill the share.
 The budget is fair to keys, and not to jobs, and does not count such holders as stalled. By reading, uploads do the same. It is a sibling of [BUCKET4](bucket2-limits-and-turns.md).
 
-**It is open.** No fix was built. A waiting download really holds its buffers, so it cannot just be refunded. To let continuing transfers go before new ones would make the project's small requests wait for whole downloads.
-A bound on each job's part of the share needs a budget that knows jobs. `ADownloadDoesNotWaitForAnotherProjectsLimit` in `internal/s3` shows it, and is marked. 613619b0 has it too.
+**Fix.** [A project at its limit gets only a part of each share](../design/memory-of-limited-projects.md).
+
+**Test.** `ADownloadDoesNotWaitForAnotherProjectsLimit` in `internal/s3`.

@@ -6,4 +6,11 @@
 
 **Cause.** For a handle that a front-end has not seen, it guesses the job from the connection, the uid and the procedure (`fair/guess.go`). The limited project's calls keep teaching that guess.
 
-**It is open.** No fix was tried. `ACallForANewFileDoesNotWaitForAnotherProjectsLimit` in `internal/fair` shows the wrong queue, with no mount, and is marked. 613619b0 has it too.
+**Not chosen.** To put the project in the handle, as the review of 25d8cf4e proposed, would give a file a new handle when it moves, and does nothing for S3.
+To let every call on a guess go at once would exempt a job that only reads new files.
+
+**Fix.** A request that a limit holds back, on a guess from its client's habit, has its project read in the background. If the guess was wrong, it moves to the right queue (`Ticket.CheckGuess`). S3 had the same bug, for a directory that the front-end had not seen.
+
+**Price.** One more read for each such request. A project that is not being held back pays nothing.
+
+**Tests.** `ACallForANewFileDoesNotWaitForAnotherProjectsLimit` in `internal/fair` and `internal/nfs`, and `AGetInANewDirectoryDoesNotWaitForAnotherProjectsLimit` in `internal/s3`.

@@ -19,5 +19,8 @@ PUTs of 143 s whose key was put or deleted elsewhere, 3 s or 65 s in, were still
 
 **Cost.** A timer for each upload, and a read of metadata every 20 s for a long one.
 
-**What is left.** The looks begin with the body. A request that has waited 115 s before that, for its first turn or for memory, is still refused, and so is any other change that waits so long.
-No fix was tried. `APutMayWaitLongForItsFirstTurn` shows it, and is marked.
+**Waiting for the first turn.** The looks at first began with the body, so a PUT or a part that had waited 115 s for its first turn, or for memory, was still refused.
+They now begin before those waits. The first of the tests above has two such PUTs, one of which is overtaken.
+
+**What is left.** Any other S3 change that waits so long gets `503 SlowDown`, and so do the later keys of a batch that lasts so long. A delete also changes directories, whose stamps the looks do not cover.
+An SDK's numbered attempt is refused after five minutes. None of that has a test.

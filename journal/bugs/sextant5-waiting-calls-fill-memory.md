@@ -7,5 +7,6 @@
 **Cause.** A small call takes 33 KiB of the share for short requests before it waits for its turn (`admitInTurn` in `nfs/rpc/ticket.go`). About 5,400 fill that share, which nearly every request needs.
 [SEXTANT1](sextant1-limit-stops-other-downloads.md) is the same mistake in S3. By reading, 256 waiting calls also stop their own connection.
 
-**It is open.** No fix was built. If a small call waited before it took its memory, it would stop its connection's reader, and so other projects' calls and the renewal of locks.
-`SmallCallsThatWaitForALimitLeaveMemoryForOthers` in `internal/nfs/rpc` shows it, and is marked. 613619b0 has it too.
+**Fix.** [A project at its limit gets only a part of each share](../design/memory-of-limited-projects.md).
+
+**Test.** `SmallCallsThatWaitForALimitLeaveMemoryForOthers` in `internal/nfs/rpc`.

@@ -20,3 +20,16 @@ But `test/costs` showed one to three more round trips for each change, such as 4
 **WEEK5: `mv a b c .trash/` exits with 1.** GNU `mv` looks at each new name but the last, and a move into `.trash` is a removal. To show such names would let other users see them, and bring back a tree's handles.
 
 **PUB8: `tar` of `.snapshot` exits with 1.** That directory's times follow the clock, so that no client caches its names. Steady times need a record of when the project's list last changed, which is a new format.
+
+## Second attempts
+
+Both come from the simulation, with the given delay on the front-end's link.
+
+**SUSPECT1.** To refuse a snapshot during a removal would fail a scheduled snapshot after any `shoal rm -r`, so it was not built.
+[A patch](suspect1-unlink-before-the-ack.patch) instead deletes the names of files with several links before the ack, for up to 5 s. The marked test passed, and the live count was right too.
+But it must read every inode. With 1 ms, the ack for 1,000 files went from 204 to 247 ms, and for 20,000 from 205 to 957 ms. Beyond about 130,000 the bug would remain, after the full wait.
+It was not kept: every removal would pay, for a count that errs on the safe side.
+
+**LOG30.** A writer cannot just wait before its swap, since its edits take their dates from the clock at that moment.
+[A patch](log30-claim-until-the-date.patch) has it claim its records while its dates lie ahead, and decide once they have passed. The marked test passed.
+A create took 0.82 ms in place of 0.80 with no delay, but 4.9 in place of 3.0 with 1 ms, and 15.6 in place of 9.5 with 4 ms. Any front-end with a long round trip has such dates, so the main job would pay a second swap. It was not kept.

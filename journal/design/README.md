@@ -2,10 +2,10 @@
 
 Each entry is one decision or investigation: the problem, the options with their numbers, and the wrong guesses.
 Figures are from the time of writing; [performance](../../docs/performance.md) has later ones.
-An entry about a decision opens with its date, its status, the decision and its commits.
+An entry about a decision opens with its date, its status, the decision and its commits. It links the patches of the options that lost.
 The work between 0f42d24 and 6c8090a was combined into the latter, so the commits that are named from that time are not in the history.
 
-"The design" is [the plan from before any code](starting-design.md), which also defines most of the journal's terms. [The architecture](../../docs/architecture.md)
+"The design" is [the plan from before any code](starting-design.md), which also defines most of the journal's terms. [The architecture](../../docs/internals/architecture.md)
 has replaced it. A † marks a rule with which that plan closed a known hole, and which has a test that fails without it.
 
 | Where we began | |
@@ -29,9 +29,14 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [a-still-map](a-still-map.md) | Why uneven load changed the map, and a judge that waits for 8 s |
 | [slow-enclosures](slow-enclosures.md) | Telling a slow enclosure from a busy one, and going round it at no cost in redundancy; starved front-ends |
 | [shedding](shedding.md) | Moving clients off a front-end that is far behind, by loads in the heartbeats |
+| [whose-wait](whose-wait.md) | Telling a slow front-end from slow clients, and two ways of shedding that were defaults for a while |
+| [least-backlog](least-backlog.md) | How a mount chooses the front-end of each transfer, and withdraws those that are stuck |
 | [shedding-on-trial](shedding-on-trial.md) | Which real clients shedding broke, and which it did not |
 | [spare-width](spare-width.md) | Space against the bytes that are rewritten when one of few enclosures is lost |
 | [columns](columns.md) | Each stripe skips the enclosures that have a backlog; its rules of safety; stand-ins, which lost |
+| [restores](restores.md) | Flat stripes, whose readers take the quickest strips; the roofline of a restore |
+| [queues-of-a-crowd](queues-of-a-crowd.md) | A gate that many front-ends share, a window for long reads, and why reads do not rest |
+| [rebuilding-at-size](rebuilding-at-size.md) | Keeping strips in different enclosures, resting by the clients' waiting, and waiting out a reboot |
 | [placement-by-load](placement-by-load.md) | Resting an enclosure that cannot keep up, so that it does not set the pace of all |
 | [overload](overload.md) | Writes that queue for longer than their clients wait |
 | [stragglers](stragglers.md) | Pacing writes by the quickest links, against a deeper pipeline and narrower stripes |
@@ -52,6 +57,8 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [shared-memory](shared-memory.md) | Cold reads pass through memory that a server shares with its enclosure |
 | [fabric-transport](fabric-transport.md) | How bytes get from a front-end to a drive |
 | [map](map.md) | A Paxos register on passive witnesses, the policy, and sessions |
+| [change-marks](change-marks.md) | A diff that reads only what has changed, and cannot miss a change |
+| [replication](replication.md) | Copies of a project in any S3 store. Built and tested, but [only a patch](replication.patch) |
 | [cuts](cuts.md) | The instant of a snapshot, made with two epochs and no coordinator |
 | [snapshots](snapshots.md) | Which versions snapshots and clones keep, who frees the rest, and how clients reach them |
 | [mutation](mutation.md) | One way to change names and extents, which no operation can go round |
@@ -60,6 +67,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [old-disks-and-zeros](old-disks-and-zeros.md) | Why a settled page is rewritten, and no version is written over zeros |
 | [copied-drives](copied-drives.md) | How a copy of a drive's files is noticed, and who may adopt it |
 | [restarts](restarts.md) | How a drive shows that it is recent, so that a restart verifies only what was written lately |
+| [guessed-listings](guessed-listings.md) | A page in one round trip, and the serial reads that the simulation had hidden |
 | [long-round-trips](long-round-trips.md) | What was needlessly in series in widenings, listings and deletes |
 | [far-enclosures](far-enclosures.md) | Keeping busy pages and small writes off the enclosures that answer late |
 | [splits](splits.md) | Splitting a stormed leaf into many |
@@ -70,14 +78,17 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [claims](claims.md) | Crowds in transactions: claims of space, and one hot name |
 | [stripes](stripes.md) | Layout, batching, and the size from which a write skips the buffer |
 | [span-references](span-references.md) | One back-reference for many small writes, and where a create's other messages go |
+| [fewer-trips](fewer-trips.md) | What a small file's cost is made of, a tenth saved, and why the tree cannot save half |
 | [steps-of-a-small-file](steps-of-a-small-file.md) | Every op of a small file and why it exists, three savings, and the ideas that gave nothing |
 | [data-safety](data-safety.md) | Keeping data safe from sleepers, old disks and its own upkeep |
 | [namespace](namespace.md) | Busy directories, chunks, garbage and request ids |
 | [lookups](lookups.md) | How an inode vouches for its name, and crowds on one inode |
 | [wide-directories](wide-directories.md) | Leaves that are there before the crowd comes |
-| [one-copy-lookups](one-copy-lookups.md) | What a lookup needs to read one copy safely, and why it must still hear from three drives. Modelled, not built |
+| [one-copy-lookups](one-copy-lookups.md) | What a lookup needs to read one copy safely, why it must still hear from three enclosures, and what it gains |
+| [hot-pages](hot-pages.md) | Why one page that 80 front-ends write keeps only a third of its rate. Measured, not mended |
 | [nursery](nursery.md) | A small PUT in one round trip: why the prototype was unsafe, and the rules that mend it. Modelled, not built |
-| [work-list](work-list.md) | Upkeep that follows change, and does not wait for the sweep. Not in use |
+| [work-list](work-list.md) | Upkeep that follows change, and does not wait for the sweep |
+| [jobs](jobs.md) | Work on a whole tree, which all front-ends share |
 | [fence-lists](fence-lists.md) | A rename fences the busy directories below it, so that their PUTs claim nothing |
 | [held-bytes](held-bytes.md) | A limit on the deleted data that a project's trash, snapshots and open files hold |
 | [usage](usage.md) | What each project uses, derived from its inodes and not counted |
@@ -111,6 +122,9 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [mount-transfers](mount-transfers.md) | How near a mount comes to the limit of FUSE, and how it leaves a slow front-end |
 | [directory-leases](directory-leases.md) | How a mount walks a path with no request, and is still never out of date |
 | [walking-without-leases](walking-without-leases.md) | What a path must cost a mount that cannot trust its clock, and a cheaper lookup before a create |
+| [one-question-for-a-path](one-question-for-a-path.md) | How a mount asks once for a whole path, with no clock and no old answer |
+| [creates-outside-the-lock](creates-outside-the-lock.md) | How a mount's threads change one directory side by side |
+| [cliffs-of-the-mount](cliffs-of-the-mount.md) | Work whose cost on a mount grew with something that should not matter |
 | [small-files-on-the-mount](small-files-on-the-mount.md) | The fewest calls that keep a mount current, and choosing a front-end by lane |
 | [mount](mount.md) | A native client: what it keeps, and when a change may go to another front-end |
 | [csi](csi.md) | Volumes for Kubernetes: controllers with no lock, and mounts that outlive their driver |
@@ -120,6 +134,8 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [watching](watching.md) | Heartbeats, probes and status at a cost that does not grow with the cluster; 320 front-ends, and 576 drives |
 | [top](top.md) | Who is busy, over all front-ends, when they never talk to each other |
 | [fair-sharing](fair-sharing.md) | Turns by job on a busy front-end, and limits that hold over all of them |
+| [memory-of-limited-projects](memory-of-limited-projects.md) | A project at its limit gets only a part of each share, and every client's bound follows what is free |
+| [metadata-quotas](metadata-quotas.md) | Keeping one project from filling the metadata, by drawing records at random. It is only a patch |
 | [upgrades](upgrades.md) | Why a protocol version only adds verbs, and formats change by features |
 | [format-floor](format-floor.md) | Retiring the features of 25d8cf4e: what is migrated, what is still read, and how nodes and pages can be replaced |
 | [capacity](capacity.md) | Counting only the space that can be written |

@@ -52,6 +52,7 @@ It cannot flap quickly. The hold-down begins at 10 s, and doubles with each rela
 
 Each join was an epoch. Joiners that meet now leave applications on a witness, and after up to a second one of them admits all: see `session_applications.go`.
 In virtual time, 160 that start within a second took 8 epochs. On real processes, 24 joined 8 others in 3 epochs and 2.3 s.
+`shoal up` still started four front-ends at a time, and each four waited their second: 80 over 24 took 7.2 and 9.1 s, against 1.8 and 2.0 s for 25d8cf4e. It now starts all at once, in 1.1 to 2.6 s.
 The wait was at first a second at every size, so eight front-ends took 1.08 s to restart. It is now 40 ms for each session, up to that.
 My first version looked for a crowd only before its proposal, and took 75 to 158, since most passed that check before anybody had applied. A joiner that loses now goes back to wait.
 

@@ -1,6 +1,6 @@
 # Cells: reading three members, and a CAS in one step or two
 
-*2027-01-04. In force.* A read of a metadata page asks all three of its copies, so that no read depends on a lease or a clock. A compare-and-swap (CAS) goes to all three
+*2027-01-04. In force, but a lookup [may now read one copy](one-copy-lookups.md).* A read of a metadata page asks all three of its copies, so that no read depends on a lease or a clock. A compare-and-swap (CAS) goes to all three
 at once, unless another front-end has written the page lately; then it goes to one copy first.
 
 **Commits.** 6c287e4 has the first cells. Reading one copy is f6645e4, and was removed in 345eeb3. cebff40 has four policies for the CAS, and 3cb186e keeps the winner.
@@ -67,7 +67,7 @@ cebff40 has four policies for when to swap all at once. In `test/crowd`, 25 writ
 
 A fork costs both rivals four round trips, so among 80 front-ends, swapping all at once regardless doubles the time. The receipts already say
 who wrote a page lately, so the last policy needs no new state. With it a write or a create takes two round trips instead of
-four, and a PUT three instead of seven ([costs](../../docs/costs.md)). If all three members refuse a swap with the same version, that tells the writer as much as a read would.
+four, and a PUT three instead of seven ([costs](../../docs/internals/costs.md)). If all three members refuse a swap with the same version, that tells the writer as much as a read would.
 
 **A wrong guess, on paper.** We thought that a complete version could have no rival anywhere, since every member went
 to it straight from the version before. That holds only within one configuration:

@@ -162,11 +162,11 @@ Somebody who had not written this tried to break it, and lost no data. There wer
 On 12 enclosures that stopped at random, pairs of drives were emptied, rotted and put back. Meanwhile owners were paused and killed, everything was killed, or an enclosure was lost. None of 67,901 operations was wrong.
 A cluster with stopping enclosures took 1,097 MiB, and a calm one 1,107. A build that skipped, and wrote stripes again, at random passed the audit of drives and of heirs, and an upgrade from 25d8cf4e.
 The final code passed 10,000 new seeds of the simulation, from 52,000,000. Earlier, two seeds had found cleaning dividing by zero while no segment could be made.
-Not tried with masks were power cuts that lose unsynced writes, growing, and native mounts beyond that audit.
+Not tried with masks were power cuts that lose unsynced writes, growing, and native mounts beyond that audit. The first two were [tried later](restores.md#an-independent-check).
 
 ## Restores
 
-They are not cured. Ragged links give 41, 26 and 33%, where 25d8cf4e got 20, 19 and 16%. That gain is the calmer judge's.
+[Flat stripes](restores.md) came later. Columns alone did not cure them. Ragged links give 41, 26 and 33%, where 25d8cf4e got 20, 19 and 16%. That gain is the calmer judge's.
 
 Reading the quickest k of k+2 would leave out the slowest links, but only for a reader that wants the whole stripe. A read of 1 MiB lies on about four strips, and decoding one of those fetches twenty.
 With 15% to spare, under 1% of the bytes could be decoded. So the readers of one stripe must share it, which needs them to come through one front-end at one time, and a cache of hundreds of megabytes. That was not built.

@@ -94,7 +94,7 @@ No median is worse by more than 6%. The last pair of runs was the quietest, and 
 Three runs cannot tell that from noise. The new cluster took about 6 s longer to start. That is not from these changes:
 with 32 front-ends on four cores, the start went from 4.5 and 5.0 s to 6.6 and 6.8 s with 3cfe39a1, which admits a crowd of front-ends in one epoch. 25d8cf4e took 2.0 and 3.3 s.
 
-On 128 machines, a later build made 17,600 files a second over NFS and 14,700 over S3. **Its listings still took 7.5 s and 10 to 14 s,** so the simulation lacks something that those wait for.
+On 128 machines, a later build made 17,600 files a second over NFS and 14,700 over S3. **Its listings still took 7.5 s and 10 to 14 s,** so the simulation lacked something that those wait for: [lanes that span leaves](guessed-listings.md).
 
 ## Wrong guesses
 

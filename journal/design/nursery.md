@@ -107,7 +107,7 @@ These follow from the protocol, and were not measured. They leave out the walk t
 
 | | Trips | Ops |
 |---|---|---|
-| A PUT today, [in a busy directory](../../docs/costs.md) | 3 | 18 |
+| A PUT today, [in a busy directory](../../docs/internals/costs.md) | 3 | 18 |
 | **A blind PUT** | **1** | **3** |
 | One that finds its slot taken, or any other PUT | Today's, and 1; 1 more to read a rival's record | Today's, and 3 or 4 |
 | A GET or HEAD of a nursed file | 2: the slot and the entry, and then the record | 7 |

@@ -1,6 +1,6 @@
 # Lookups from one copy
 
-*2027-01-10. Modelled, and not built.* A lookup can safely read one copy of a page, even of a page that changes, and with no clock. That takes three things:
+*2027-01-10. In force, with the feature `one-copy`. The design comes first, as it was modelled, and then [what was built](#as-built).* A lookup can safely read one copy of a page, even of a page that changes, and with no clock. That takes three things:
 a note that the version was complete, an enclosure that remembers what it wrote, and three answers about the epoch, which all the lookups of a front-end can share.
 No safe lookup hears from fewer than three drives, so the gain comes only on a busy front-end.
 
@@ -45,7 +45,7 @@ In the traces, *a* is an update of the value *old*, and the members are 0, 1 and
 | A quiet group, which takes an epoch to be written again | **Safe,** with the rules below. It needs no change to enclosures, but does nothing for pages that change |
 | One copy, a proof, sentinels and a memory of writes | **Safe** for all pages, and with two lost writes too |
 
-The first row holds for the real code too: `go test ./internal/cell -run EveryInterleaving -scenarios quiet:u:L,L:0:5` fails so. That is [LOSTWRITE1](../bugs/lostwrite1-two-drives-lose-one-write.md).
+The first row held for the real code too. That was [LOSTWRITE1](../bugs/lostwrite1-two-drives-lose-one-write.md).
 
 ## The design
 
@@ -167,3 +167,119 @@ Quiet groups pass with one update and two events (289,919 and 65,027 states), th
 
 Build the design for all pages, and not quiet groups. Begin with rule 6, which is useful alone: it should end today's wrong answer after two lost writes, and changes no protocol.
 Before the rest, time one copy with sentinels on separate machines, unsafely, since Shoal reaches only a half to four fifths of the bare relay's rate with today's messages. Decide then how many sentinels a lookup hears. We would take five.
+
+## As built
+
+| | |
+|---|---|
+| `fabric/versions` | Rule 6 |
+| `cell/lookup.go` | Rules 1 and 2. A proof must be of the group's present configuration, so a lookup's page is also a base for an update, and transactions read this way too |
+| `cell/notes.go` | Who sends notes, and when a lookup asks all three at once |
+| `cluster/ask.go` | The choice of a copy, hedging, and rules 3 and 4, which it calls the *roll call* |
+| `cluster/fence.go` | Rule 5 |
+
+### Where notes lie
+
+| Option | |
+|---|---|
+| A fourth verb, which compares a page's header and sets or reports its note | Built first, in a6596303. It takes one op for a page, and each warm lookup renews the note for nothing. But an enclosure is to offer read, write and CAS on bytes, and this one understood pages |
+| **A third space, in memory, with eight bytes for each page** | Chosen. A note is a plain write, and the front-end does the matching. A lookup takes two ops for a page, in one message |
+
+A warm lookup could do without reading the note. It reads it all the same: a changed page would otherwise cost a second trip, and the answer shows that the enclosure is new enough to keep rule 6.
+
+With 20 front-ends the verb made 53,700 warm lookups a second at 2.2 ops each, and the space 51,100 at 4.0. The second also waited twice as long for others' ops, so the two are not a fair pair.
+
+### Every drive is a sentinel
+
+The design had the map name one in each enclosure, which takes an op more in each message, and two epochs to change. Now any answer counts for its enclosure, and the fence raises every drive.
+The map has one new field, `Fenced`, which other proposals carry along. Without it a third enclosure to fail would stop the cluster, however long after the first two.
+
+A lookup hears from three enclosures, not five. Five would take an idle front-end five messages, and cannot be had among four. **So three enclosures that fall silent together stop every group that had a member there,** and every session that joins meanwhile.
+Before, they stopped only a group that had all its members there, and the stripes that had a strip on each.
+
+### Who sends notes
+
+To note every version would add three ops to each swap. So:
+
+- A writer notes a page that only it writes once that has rested for 50 to 100 ms, all such pages together.
+- It notes a shared page at once, but only once for every eight lookups that its session has made.
+- A reader that finds no note asks the other members, and then sends one.
+- A page that had changed and had no note is asked of all three the next time. So are cold pages, while a third of those lack notes.
+
+The sweep sends none, so the first read of each page after its group has changed asks all three.
+
+### Which copy
+
+Each session ranks the enclosures in an order of its own, and asks the best of those that are quick. That gathers its ops in fewer messages. An enclosure is passed over as soon as it has kept one op waiting for two typical trips.
+A lookup that has waited for three trips and 1 ms asks the other members. Readers no longer move a far page that they can read elsewhere.
+
+A busy session waits for half a trip before it calls sentinels of its own. With a quarter, a warm lookup took 0.28 sentinels and 1.52 messages; with a half, 0.09 and 1.33.
+
+### Figures
+
+    SHOAL_TESTS=full go test ./test/crowd -v -run LookupsOf -cycle -dear-messages -lookup-span 150ms    # -three-copies; -frontends 20
+
+This is virtual time, with 24 enclosures and the prices of machines with tunnels. Four enclosures are [far](far-enclosures.md). Each front-end has 25 clients, which look up any of 125 files for each front-end.
+A write sets a file's times. Each figure is one run, made with `-replayed`, so it does not repeat exactly. The pages were placed near; for the rows on far pages, other enclosures were then made far.
+
+| Thousands a second; messages for each; p99 in ms | 20 front-ends, three copies | ...one | 80, three copies | ...one |
+|---|---|---|---|---|
+| Cold lookups | 26; 5.4; 49 | 28; 2.5; 47 | 38; 8.6; 99 | 53; 3.8; 89 |
+| Warm lookups | 41; 3.7; 29 | 48; **1.37**; 28 | 136; 3.9; 30 | 197; **1.37**; 21 |
+| ...of far pages | 20; 4.7; 162 | 37; 1.7; 74 | 53; 5.4; 311 | 124; 1.6; 46 |
+| ...beside a frozen enclosure | 32; 4.2; 460 | 48; 1.3; 22 | 86; 4.7; 472 | 173; 1.4; 25 |
+| With 5% of writes | 34; 3.9; 47 | 34; 2.5; 56 | 80; 4.7; 70 | 108; 2.3; 50 |
+| ...on far pages | 12; 5.0; 240 | 27; 2.8; 175 | 55; 4.9; 164 | 96; 2.6; 90 |
+
+Of the pages that cold lookups read, 97% came from one copy. **The mix does not double,** except on far pages with 20 front-ends. The design's 1.86 messages took a write for one swap, and the rest of the mix's cost is about 20 for each write.
+It grows 3.2 times from 20 front-ends to 80, where three copies grow 2.4 times.
+
+On 128 machines, 4,000 workers made 249,000 lookups a second, and 153,000 with writes. 25d8cf4e had made 218,000 and 210,000, but with 16,000 workers, so those are no pair.
+Of each lookup's 16 ms, 14 passed in the front-end. If its four cores are the limit, which was not measured, 1.5 million would take about 480 such machines, and 780 with the writes.
+
+Storms of small files are as they were. These are files a second in `LatencyOf`, with `-frontends 20 -span 1s`, on seeds 0, 1 and 2. One straggler sets the rate of so short a storm.
+
+| | Three copies | One | Messages for each, on seed 1 |
+|---|---|---|---|
+| PUTs into one directory | 8,678; 8,055; 8,656 | 7,748; 8,342; 8,559 | 12.7 and 11.5 |
+| Files in one directory | 7,576; 7,853; 7,797 | 7,505; 8,090; 7,772 | 10.2 and 10.6 |
+| Files in a directory each | 9,249; 8,954; 9,005 | 6,967; 8,974; 8,848 | 5.0 and 5.2 |
+
+In the last row, 13 to 37 of 4,000 transactions were run again, where none had been. That is not explained.
+
+**The price** is a second trip for a page that another front-end has changed in the last 0.1 s, and an op for each note. [The costs](../../docs/internals/costs.md) show both cases at their worst.
+
+### Wrong guesses, in building it
+
+- **That a session with four lookups under way is busy.** A listing starts many at once and then none, and each wave waited in vain: 4.5 trips in place of 4. The waiting ones must now have begun at different times.
+- **That timers could end every wait.** After a pause of 11 s the estimate of a trip was seconds long, and a lookup whose own ops had all ended slept for as long. The simulation found it. Answers and failures now drive the next step.
+- **That a lookup might use any map.** One from just before the feature is covered by no fence.
+
+### How it is checked
+
+- [The check of cells](cell-model.md) runs the real lookups, notes and calls of `Fence`. A digit among a session's calls is a lookup that asks that member first. It finds the loss without the fence, and without rule 6. Besides those of the full tier, `quiet:0,u:L,L:0:4` (226,290 states),
+  `quiet:u,u,0::0:3` (1,248,789) and `map/quiet:00,u:K@.,W:0:6` (171,570) have been exhausted. The other lookups of `-deep` have not been run to their end, and some may outgrow its bounds.
+- `cell/lookup_test.go` plays the roll call and the fence on real sessions. It fails without either, with a fence that leaves three enclosures open, and without `Fenced`.
+- `TestLookupsFromOneCopy` in the simulation strands a front-end with an enclosure that the others replace, has two drives lose their writes, and enables the feature in mid-round.
+
+### What is left: writes
+
+An update still waits for all three copies, since its ack must outlive two drives.
+
+These are single runs of `slowdown -flags '--rounds 2'`, with four front-ends and eight enclosures, on four cores of a busy machine. The round without a fault is in brackets.
+
+| Seconds | Stall | Restore | Restore [before](a-still-map.md#what-a-tester-found) |
+|---|---|---|---|
+| Stopped for 450 ms in every 500 | 5.67 (1.97) | 1.5 (1.0) | |
+| A link of 100 Mbit/s | 2.94 (1.65) | 2.7 (0.9) | 5.1 |
+| Frozen | 3.06 (2.43) | 1.0 (1.2) | |
+| Killed | 2.38 (1.49) | 1.2 (0.9) | |
+
+So a stutter costs a save as much as it did. Nothing was changed for it.
+
+| Option | |
+|---|---|
+| Ack with two copies, and add the third later | It would not outlive two drives |
+| Give a frozen enclosure up after 0.8 s, not 1.1 | It would bring that fault under a second, and let shorter stops [move the map](a-still-map.md). Not tried |
+| Vote at once when both servers refuse | The link already gives up then, after 0.3 s that spare a restart the vote |
+| Take an enclosure that has lately kept small ops waiting for very far, so that busy pages leave it | [Written](one-copy-lookups-stalls.patch), and never run. Buffer segments would leave it too, and under load some enclosure is always suspected |

@@ -43,7 +43,7 @@ A million empty files in a thousand directories, on three front-ends and a machi
 | `shoal du`, as a project; as a walk | 0.10 s; 7.3 s |
 | `shoal project add` over them | 172 s |
 
-One front-end takes a tree apart. Its deletes at first shared the clients' bound on files being freed, so a checkpoint of large files could have made a client's PUT wait. Now it has its own, and rests while clients wait. The figures are from before that change.
+One front-end took a tree apart, until that became [a job](jobs.md). Its deletes at first shared the clients' bound on files being freed, so a checkpoint of large files could have made a client's PUT wait. Now it has its own, and rests while clients wait. The figures are from before that change.
 
 Two races were found by thinking of the removal as a rename, and then asking where it is not one.
 

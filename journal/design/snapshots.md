@@ -21,7 +21,7 @@ An extent belongs to one inode, and the cleaner asks that inode whether bytes ar
 | What does a clone pin? | Its source, and each of the source's parts | The source alone. The trimmer would have to find a part's object as of a cut that it does not know yet |
 | Who pays for bytes that only a pin holds? | A pin has a range, so the clone of a part holds no more than it shows. A truncated clone goes on counting at the length that it pins | Narrowing the pin at a truncation: a snapshot of the clone may still read the rest. Charging each part for its whole source: a file cut into 1,000 objects would count 1,000 times. Measuring the pinned versions: that reads every source of a cloned tree, again and again |
 | When may a live file be cloned from the latest cut? | The pin is written first. Then every record of the range must be older than the cut | Trusting the inode's age. Overwrites need not change the inode, and a new file's chunks follow its inode, so that takes two more rules and a seal |
-| Does `diff` report renames? | No: a removal and an addition | Pairing them by inode. A script would then have to apply the list in the right order |
+| Does `diff` report renames? | No: a removal and an addition. [Later](change-marks.md), those of directories | Pairing them by inode. A script would then have to apply the list in the right order |
 
 None of the rejected designs was built. They lost on reasoning, not on measurements.
 

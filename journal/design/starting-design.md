@@ -1,6 +1,6 @@
 # The starting design
 
-*2027-01-04. Superseded by [the architecture](../../docs/architecture.md).* Before any code, we planned a system in which enclosures only
+*2027-01-04. Superseded by [the architecture](../../docs/internals/architecture.md).* Before any code, we planned a system in which enclosures only
 store bytes, and front-ends do everything else by compare-and-swap (CAS) without talking to each other. That shape has survived,
 but many of the plan's mechanisms have not, and this entry says what replaced each.
 

@@ -35,7 +35,7 @@ for sites whose programs all call fsync.
 ## A cheaper durable write
 
 **Chunks are numbered downwards.** An append then always finds its chunks in the inode's leaf, and takes one swap where it took three and a read:
-two trips in place of four ([costs](../../docs/costs.md)). The price is that leaves split in half, since the tree leaves full ones only behind keys that rise. A large
+two trips in place of four ([costs](../../docs/internals/costs.md)). The price is that leaves split in half, since the tree leaves full ones only behind keys that rise. A large
 file's extents take about 1.6 times the pages, which is still about a thousandth of its bytes.
 
 **A burst shares a stripe.** A client that says UNSTABLE usually has more on the way, so its write waits a moment for them.

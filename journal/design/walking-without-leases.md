@@ -1,5 +1,7 @@
 # Walking without leases, and the lookup before a create
 
+*The roofline below no longer holds where the mount can see its caller: see [one question for a path](one-question-for-a-path.md).*
+
 **The problem.** [PAUSE1](../bugs/pause1-lease-outlasts-a-hidden-pause.md) took the leases from virtual machines. In a training cycle through four such mounts, 12,011 of 23,400 requests were views of directories.
 And at 80 front-ends, [the LOOKUP before each create](small-files-on-the-mount.md) had cost about five messages.
 

@@ -153,7 +153,7 @@ Bytes have [become cheaper](one-machine.md#the-cost-of-a-byte) since, as measure
 | A create in a directory of its own | 640 µs | 600 µs | 6.8 KB | 9.5 KB |
 | A 4 KiB overwrite, with its flush (build 1508266) | 1,020 µs | 1,250 µs | 38 KB | 47 KB |
 
-A file with one extent takes 263 bytes of metadata in each of three copies ([costs](../../docs/costs.md#size)).
+A file with one extent takes 263 bytes of metadata in each of three copies ([costs](../../docs/internals/costs.md#size)).
 
 ## Can small runs predict a large one?
 

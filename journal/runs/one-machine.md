@@ -7,7 +7,7 @@ for a full cluster on that disk, for warm reads, for metadata, for one directory
 Servers and load shared 32 virtual cores (AMD EPYC) and one virtual disk. Shoal had 3 front-ends, 4 enclosures and 6+2 stripes.
 Ceph 16 had 6 OSDs, 4+2 and two S3 gateways. One `shoal bench` loaded Shoal, [its baseline](baseline.md) and Ceph in turn,
 three times. Every answer was checked, and every ack was durable. [figures.txt](one-machine/figures.txt) has every run.
-See also [what each operation costs](../../docs/costs.md), [80 front-ends](eighty-front-ends.md), which was measured later, and [many machines](144-machines.md).
+See also [what each operation costs](../../docs/internals/costs.md), [80 front-ends](eighty-front-ends.md), which was measured later, and [many machines](144-machines.md).
 Each table names its commit. Those against Ceph are the oldest, and [the cost of a byte](#the-cost-of-a-byte) is the newest.
 All are from before the fixes since 7fcd523, which [cost speed](price-of-the-fixes.md).
 

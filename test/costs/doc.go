@@ -3,5 +3,5 @@
 //
 //	go test ./test/costs -v -cpu 1 -samples 101
 //
-// prints the tables of docs/costs.md.
+// prints the tables of docs/internals/costs.md.
 package costs

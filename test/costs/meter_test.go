@@ -20,7 +20,8 @@ const (
 
 // traffic is what a front-end has asked of the enclosures, heartbeats aside.
 type traffic struct {
-	ops int
+	// ops leaves out the reads and writes of notes, which touch no disk. Each page that is looked up has one such read.
+	ops, lookups int
 	// messages counts the Ops that leave together for one enclosure as one.
 	messages int
 	// Bytes read from stripes, and from the buffer tier.
@@ -62,7 +63,7 @@ func (l *meteredLink) Start(op *fabric.Op, done *sync.WaitGroup) {
 		var applied sync.WaitGroup
 		applied.Add(1)
 		l.Link.Start(op, &applied)
-		if applied.Wait(); op.Err == nil && len(op.Patches) > 0 {
+		if applied.Wait(); op.Err == nil && op.WritesDurably() {
 			time.Sleep(fsync)
 		}
 		done.Done()
@@ -72,14 +73,18 @@ func (l *meteredLink) Start(op *fabric.Op, done *sync.WaitGroup) {
 func (l *meteredLink) count(op *fabric.Op) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.ops++
+	if op.Space != fabric.Scratch {
+		l.ops++
+	} else if op.Verb == fabric.Read {
+		l.lookups++
+	}
 	if now := time.Now(); !now.Equal(l.lastSent) {
 		l.lastSent = now
 		l.messages++
 	}
 	if op.Space == fabric.Bulk {
 		l.stripeBytes += op.ReadLength()
-	} else if op.Offset >= l.bufferStart {
+	} else if op.Space == fabric.Fast && op.Offset >= l.bufferStart {
 		l.bufferBytes += len(op.Into)
 	}
 }

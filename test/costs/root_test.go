@@ -9,7 +9,7 @@ import (
 )
 
 func TestAReadByKeyLeavesTheRootAlone(t *testing.T) {
-	const wantOps = 2 * 3 // the leaves of the bucket and of the file
+	const wantPages = 2 // the leaves of the bucket and of the file
 	withScene(t, clustertest.Options{Enclosures: 4}, 1, func(s *scene) {
 		c := s.frontends[0]
 		c.Must(c.FS.MakeBoundaries(c.Context()))
@@ -20,8 +20,8 @@ func TestAReadByKeyLeavesTheRootAlone(t *testing.T) {
 			c.Must(err)
 		}
 		head()
-		if ops := c.meter.measure(head).ops; ops != wantOps {
-			s.Errorf("a HEAD takes %d ops, want %d", ops, wantOps)
+		if pages := c.meter.measure(head).lookups; pages != wantPages {
+			s.Errorf("a HEAD looks %d pages up, want %d", pages, wantPages)
 		}
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/frontend"
 	"shoal/internal/fs"
+	"shoal/internal/parallel"
 	"shoal/test/stack"
 )
 
@@ -122,4 +123,25 @@ func (c *client) get(key string) {
 	c.Must(err)
 	_, err = body.WriteTo(io.Discard)
 	c.Must(err)
+}
+
+// withLoneClient is withScene for one front-end, and no files.
+func withLoneClient(t *testing.T, test func(*client)) {
+	stack.Run(t, clustertest.Options{DriveSize: 64 << 30, Instant: true}, func(w *stack.World) {
+		c := (&scene{World: w}).start()
+		defer c.Close()
+		c.bucket = c.make(fs.Root, bucket, fs.Directory)
+		test(c)
+	})
+}
+
+func (c *client) fill(dir fs.Ino, count int) (names []string) {
+	for i := range count {
+		names = append(names, fmt.Sprintf("file-%08d", i))
+	}
+	c.Must(parallel.Each(names, 256, func(name string) error {
+		_, _, err := c.FS.Create(c.Context(), c.caller(), dir, name, fs.Spec{Kind: fs.Regular})
+		return err
+	}))
+	return names
 }

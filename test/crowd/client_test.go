@@ -49,6 +49,33 @@ func (c client) put(dir fs.Ino, name string, data []byte) error {
 	return c.write(ino, 0, data)
 }
 
+// putAsLinux is put after the LOOKUP with which Linux begins.
+func (c client) putAsLinux(dir fs.Ino, name string, data []byte) error {
+	err := c.request(0, 0, func(ctx context.Context, f *fs.FS) error {
+		_, _, err := f.Lookup(ctx, fs.Caller{}, dir, name)
+		return err
+	})
+	if !errors.Is(err, fs.ErrNotFound) {
+		return fmt.Errorf("the lookup of %s before its create gives %v", name, err)
+	}
+	return c.put(dir, name, data)
+}
+
+// putByRename is put under a temporary name, and a rename.
+func (c client) putByRename(dir fs.Ino, name string, data []byte) error {
+	if err := c.put(dir, name+".tmp", data); err != nil {
+		return err
+	}
+	return c.rename(dir, name+".tmp", name)
+}
+
+func (c client) rename(dir fs.Ino, from, to string) error {
+	return c.request(0, 0, func(ctx context.Context, f *fs.FS) error {
+		_, _, err := f.Rename(ctx, fs.Caller{}, dir, from, dir, to)
+		return err
+	})
+}
+
 // bucket is the one that objects are put in.
 const bucket = "bucket"
 
@@ -66,7 +93,7 @@ func (c client) putObject(key string, data []byte) error {
 
 func (c client) write(ino fs.Ino, offset int64, data []byte) error {
 	return c.request(len(data), 0, func(ctx context.Context, f *fs.FS) error {
-		_, err := f.Write(ctx, fs.Caller{}, ino, offset, data)
+		_, err := f.Write(ctx, fs.Caller{OpID: c.frontend.Session.Random()}, ino, offset, data)
 		return err
 	})
 }

@@ -21,6 +21,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 	"golang.org/x/sync/errgroup"
 
+	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric/sim"
 	"shoal/internal/fsck"
@@ -63,9 +64,13 @@ func options(t *testing.T) clustertest.Options {
 	if !known {
 		t.Fatalf("there are no prices called %q", *prices)
 	}
+	var without []cluster.Feature
+	if *threeCopies {
+		without = append(without, cluster.OneCopy)
+	}
 	return clustertest.Options{
 		Seed: *seed, Enclosures: enclosures(), Drives: *drives, DriveSize: *driveGiB << 30, BufferSize: bufferSize,
-		Prices: charged, Latency: *roundTrip / 2,
+		Prices: charged, Latency: *roundTrip / 2, Without: without,
 	}
 }
 

@@ -77,7 +77,7 @@ func compareProject(t *testing.T, allowed float64, work func(*job)) {
 			work(startJob(w, true, with))
 			*seed++
 			if pair == *pairs-1 {
-				judgeBills(w, without, with, allowed)
+				judgeBills(w, "a project", without, with, allowed)
 			}
 		})
 	}
@@ -87,16 +87,16 @@ func compareProject(t *testing.T, allowed float64, work func(*job)) {
 // stalled is the entry in a bill for the time that the work took.
 const stalled = "milliseconds"
 
-func judgeBills(w *stack.World, without, with counters, allowed float64) {
+func judgeBills(w *stack.World, subject string, without, with counters, allowed float64) {
 	compare := func(what string, names ...string) {
 		var a, b float64
 		for _, name := range names {
 			a += without[name]
 			b += with[name]
 		}
-		w.Logf("%s: %.0f without a project, %.0f with, %+.1f%%", what, a, b, 100*(b/a-1))
+		w.Logf("%s: %.0f without %s, %.0f with, %+.1f%%", what, a, subject, b, 100*(b/a-1))
 		if b > allowed*a {
-			w.Errorf("a project costs too many more %s", what)
+			w.Errorf("too many more %s with %s", what, subject)
 		}
 	}
 	compare("milliseconds", stalled)

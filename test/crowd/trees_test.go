@@ -19,13 +19,12 @@ func (c crowd) listOverNFS(by client, dir fs.Ino, want int) (names []string, _ t
 	const pageLength = 700
 	return c.listPages(want, func(cookie *uint64, names *[]string) (more bool, _ error) {
 		err := by.request(0, 128<<10, func(ctx context.Context, f *fs.FS) error {
-			page, err := f.ReadDir(ctx, fs.Caller{}, dir, *cookie, pageLength)
-			inos := make([]fs.Ino, len(page.Entries))
-			for i, e := range page.Entries {
-				inos[i], *cookie, *names = e.Ino, e.Cookie, append(*names, e.Name)
+			page, err := f.ReadDirPlus(ctx, fs.Caller{}, dir, *cookie, pageLength)
+			for _, e := range page.Entries {
+				*cookie, *names = e.Cookie, append(*names, e.Name)
 			}
 			if more = !page.End; err == nil {
-				_, err = f.GetAttrs(ctx, inos)
+				_, err = f.AttrsOfPage(ctx, page)
 			}
 			return err
 		})

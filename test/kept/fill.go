@@ -253,6 +253,8 @@ func (f *filler) fill() (manifest, error) {
 	f.fillAdoptedProject(trashDays)
 	f.fillSharedFile(&m)
 	f.fillSnapshots(&m)
+	f.fillChangeMarks(&m)
+	f.fillEndedJob()
 	f.do(func() error { return f.survey(f.ctx, f.root, "", m.Files) })
 	for path, data := range f.written {
 		f.do(func() error {
@@ -270,6 +272,7 @@ func (f *filler) fill() (manifest, error) {
 	f.fillBusyFile(m.BusyFile)
 	f.fillLingeringFile()
 	f.fillRemovedBucket()
+	f.fillUnfinishedJob(&m)
 	return m, f.err
 }
 
@@ -502,7 +505,7 @@ func (f *filler) fillSharedFile(m *manifest) {
 }
 
 // fillRemovedBucket leaves a bucket that has been detached, and not yet taken apart.
-// It comes last, since it stops the front-end, whose upkeep would finish that.
+// It comes late, since it stops the front-end, whose upkeep would finish that.
 func (f *filler) fillRemovedBucket() {
 	const bucket, links = "removed", 200
 	f.do(func() error { return f.s3.CreateBucket(f.ctx, bucket) })

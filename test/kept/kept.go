@@ -64,6 +64,10 @@ type manifest struct {
 	BusyFile string
 	// WithXattrs has the handle of each path that was given an extended attribute.
 	WithXattrs map[string]nfsclient.Handle
+	// Diffs has, for a project, what has changed since its snapshot "from": up to its snapshot "to", and up to the cut of power.
+	Diffs map[string]diffs
+	// UnfinishedJob, if it has an ID, was under way.
+	UnfinishedJob listedJob
 }
 
 // A bucketSetting is some text that a GET of a bucket's subresource must still return.
@@ -311,6 +315,9 @@ func checkUnpacked(ctx context.Context, binary, dir string) error {
 }
 
 func (c *instance) checkAsKept(ctx context.Context, m manifest) error {
+	if err := c.expectJobToEnd(ctx, m.UnfinishedJob); err != nil {
+		return err
+	}
 	if err := c.expectNewETag(ctx, m); err != nil {
 		return err
 	}
@@ -318,6 +325,9 @@ func (c *instance) checkAsKept(ctx context.Context, m manifest) error {
 		return err
 	}
 	if err := c.expectSnapshots(ctx, m); err != nil {
+		return err
+	}
+	if err := c.expectDiffs(ctx, m.Diffs); err != nil {
 		return err
 	}
 	if err := c.expectXattrs(ctx, m.WithXattrs); err != nil {

@@ -2,8 +2,10 @@ package kept
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 )
 
@@ -37,6 +39,53 @@ func (f *filler) fillSnapshots(m *manifest) {
 			return nil
 		})
 	})
+}
+
+// diffs are lines such as "added dir/name".
+type diffs struct{ UpToSnapshot, UpToEnd []string }
+
+// fillChangeMarks changes a project between two snapshots, and after them. A diff finds those changes only by their marks.
+func (f *filler) fillChangeMarks(m *manifest) {
+	f.command("project add /marked")
+	for _, name := range []string{"stays", "d/goes", "d/written", "d/written later", "moves/file"} {
+		f.put("/marked/"+name, 20)
+	}
+	f.command("snapshot create /marked from")
+	f.put("/marked/d/new", 20)
+	f.writeAt("/marked/d/written", 5, 20)
+	f.do(func() error { return f.s3.Delete(f.ctx, "marked", "d/goes") })
+	f.rename(f.handle("/marked"), "moves", "moved")
+	delete(f.written, "/marked/d/goes")
+	delete(f.written, "/marked/moves/file")
+	f.command("snapshot create /marked to")
+	f.writeAt("/marked/d/written later", 5, 20)
+	first := []string{"removed d/goes", "added d/new", "changed d/written", "renamed moved/"}
+	m.Diffs = map[string]diffs{"/marked": {UpToSnapshot: first, UpToEnd: slices.Insert(slices.Clone(first), 3, "changed d/written later")}}
+}
+
+// expectDiffs makes one more snapshot of each project. Only a diff that goes by marks reports a rename.
+func (c *instance) expectDiffs(ctx context.Context, projects map[string]diffs) error {
+	for top, d := range projects {
+		if _, err := c.tool(ctx, "snapshot create "+top+" end"); err != nil {
+			return err
+		}
+		for to, want := range map[string][]string{"to": d.UpToSnapshot, "end": d.UpToEnd} {
+			out, err := c.tool(ctx, fmt.Sprintf("snapshot diff %s from %s --json --renames", top, to))
+			if err != nil {
+				return err
+			}
+			var found []struct{ Change, Path string }
+			err = json.Unmarshal([]byte(out), &found)
+			var lines []string
+			for _, line := range found {
+				lines = append(lines, line.Change+" "+line.Path)
+			}
+			if err != nil || !slices.Equal(lines, want) {
+				return fmt.Errorf("the diff of %s up to %q should be %q, but is %s (%v)", top, to, want, out, err)
+			}
+		}
+	}
+	return nil
 }
 
 func (c *instance) surveySnapshot(ctx context.Context, top string) (map[string]string, error) {

@@ -1,13 +1,24 @@
 package mount
 
 import (
+	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"testing"
 	"time"
 
+	"shoal/internal/mount/mounttest"
 	"shoal/test/openbug"
 )
+
+var lowLimits = flag.Bool("low-limits", false, "run the test that waits for a low limit of bandwidth")
+
+func requireLowLimits(t *testing.T) {
+	if !*lowLimits {
+		t.Skip("it takes long; give -low-limits")
+	}
+}
 
 // It takes about seven minutes, and does not show the bug in every run.
 func TestALimitOfBandwidthFailsNoSave(t *testing.T) {
@@ -28,6 +39,32 @@ func TestALimitOfBandwidthFailsNoSave(t *testing.T) {
 				<-ends
 			}
 			return
+		}
+	}
+}
+
+func TestALimitOfBandwidthTearsNoAppend(t *testing.T) {
+	requireLowLimits(t)
+	const machines = 4
+	s, _ := newLoneDistantScene(t)
+	s.enterProject("--bandwidth", "1MiB")
+	s.write(s.there+"/log", nil)
+	time.Sleep(6 * time.Second) // for the front-end to learn of the limit
+	var logs []*os.File
+	for range machines {
+		dir := mounttest.Start(t, s.binary, "nfs://"+s.File.Frontends[0].NFS+"/").Dir
+		logs = append(logs, s.open(dir+s.path+"/log", os.O_WRONLY|os.O_APPEND))
+	}
+	ends := make(chan error, machines)
+	for _, log := range logs {
+		go func() {
+			_, err := log.Write(make([]byte, 3*mib))
+			ends <- errors.Join(err, log.Close())
+		}()
+	}
+	for range machines {
+		if err := <-ends; err != nil {
+			t.Errorf("an append has failed: %v", err)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"io"
 	"net"
@@ -38,6 +39,8 @@ type network struct {
 	beforeLookup atomic.Pointer[func(call []byte)]
 	// beforeView is the same for each call that asks about directories.
 	beforeView atomic.Pointer[func()]
+	// duringLookup is called once, before the next LOOKUP is passed on. Other calls overtake that.
+	duringLookup atomic.Pointer[func()]
 	// beforeGetAttr is called before each GETATTR. Until it returns, that connection's later calls wait too.
 	beforeGetAttr atomic.Pointer[func()]
 	// failsViews answers each of those with an I/O error.
@@ -59,6 +62,10 @@ type network struct {
 	afterSetAttr atomic.Pointer[func()]
 	// afterRemove is the same for the next REMOVE.
 	afterRemove atomic.Pointer[func()]
+	// afterEachRemove is the same for every REMOVE, for as long as it is stored.
+	afterEachRemove atomic.Pointer[func()]
+	// afterCreate is as afterRename, for the next CREATE.
+	afterCreate atomic.Pointer[func()]
 	// afterLink is the same for the next LINK.
 	afterLink atomic.Pointer[func()]
 	// afterClone is the same for the next CLONE.
@@ -143,6 +150,15 @@ func (n *network) join(near net.Conn, frontend string) {
 			if race := n.beforeLookup.Load(); race != nil && program == nfsclient.ProgramNFS && procedure == procLookup {
 				(*race)(call)
 			}
+			if program == nfsclient.ProgramNFS && procedure == procLookup {
+				if race := n.duringLookup.Swap(nil); race != nil {
+					go func() {
+						(*race)()
+						writeRecord(far, call)
+					}()
+					return nil
+				}
+			}
 			if program == nfsclient.ProgramNFS && procedure == procWrite && n.keepsWrite.Swap(false) {
 				n.keptWrite <- call
 				return nil
@@ -153,6 +169,9 @@ func (n *network) join(near net.Conn, frontend string) {
 				}
 			}
 			if program == nfsclient.ProgramNFS && procedure == procCreate {
+				if race := n.afterCreate.Swap(nil); race != nil {
+					raced.Store(word(call), *race)
+				}
 				if race := n.beforeCreate.Swap(nil); race != nil {
 					(*race)()
 				}
@@ -166,7 +185,7 @@ func (n *network) join(near net.Conn, frontend string) {
 				}
 			}
 			if program == nfsclient.ProgramNFS && procedure == procRemove {
-				if race := n.afterRemove.Swap(nil); race != nil {
+				if race := cmp.Or(n.afterRemove.Swap(nil), n.afterEachRemove.Load()); race != nil {
 					raced.Store(word(call), *race)
 				}
 				if race := n.beforeRemove.Swap(nil); race != nil {

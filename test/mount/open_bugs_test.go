@@ -483,32 +483,6 @@ func TestTheKernelIsToldOfANewModeAfterItHasDroppedItsNames(t *testing.T) {
 	}
 }
 
-func TestALimitOfBandwidthTearsNoAppend(t *testing.T) {
-	openbug.OnRequest(t, "FENDER2", `an append has failed: (?s:.*)input/output error`)
-	const machines = 4
-	s, _ := newLoneDistantScene(t)
-	s.enterProject("--bandwidth", "1MiB")
-	s.write(s.there+"/log", nil)
-	time.Sleep(6 * time.Second) // for the front-end to learn of the limit
-	var logs []*os.File
-	for range machines {
-		dir := mounttest.Start(t, s.binary, "nfs://"+s.File.Frontends[0].NFS+"/").Dir
-		logs = append(logs, s.open(dir+s.path+"/log", os.O_WRONLY|os.O_APPEND))
-	}
-	ends := make(chan error, machines)
-	for _, log := range logs {
-		go func() {
-			_, err := log.Write(make([]byte, 3*mib))
-			ends <- errors.Join(err, log.Close())
-		}()
-	}
-	for range machines {
-		if err := <-ends; err != nil {
-			t.Errorf("an append has failed: %v", err)
-		}
-	}
-}
-
 // An append to a log that other machines share sends the same.
 func TestAnUntracedWriteWithRWFNoAppendGoesToTheOldEnd(t *testing.T) {
 	openbug.OnRequest(t, "FUSE6", `holds 6 bytes that are not the 5 written`)

@@ -49,7 +49,9 @@ func TestALongCloneByAToolMeetsTheQuota(t *testing.T) {
 			l.Must(errors.Join(l.b.mkdir(dir, 0o755), l.b.write(dir+"/f", "0123456789")))
 		}
 		tool := user{l.Start(), root}
-		tool.Host.Delay(50*time.Millisecond, 50*time.Millisecond)
+		for _, u := range []user{tool, l.a, l.b} { // The front-ends take part in a long clone.
+			u.Host.Delay(50*time.Millisecond, 50*time.Millisecond)
+		}
 		l.refused(tool.clone("/source", "/p/copy", false), fs.ErrQuota)
 	})
 }

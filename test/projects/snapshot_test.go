@@ -357,7 +357,7 @@ func TestTheDiffOfTwoSnapshotsHasExactlyWhatChanged(t *testing.T) {
 			l.b.remove("/p/kind"), l.b.put("/p/kind/f", "0"), l.b.rename("/p/d", "/p/e")))
 		time.Sleep(time.Minute)
 		l.Must(errors.Join(l.b.snapshot("/p", "v2"), l.b.write("/p/later", "x")))
-		got, err := l.a.DiffSnapshots(l.Context(), l.attr("/p").Ino, "v1", "v2")
+		got, err := l.a.DiffSnapshots(l.Context(), l.attr("/p").Ino, "v1", "v2", fs.DiffOptions{})
 		const want = "[{removed d/} {removed d/f} {added e/} {added e/f} {removed gone} {removed kind} {added kind/} {added kind/f} " +
 			"{changed mode} {changed replaced} {changed written}]"
 		if err != nil || fmt.Sprint(got) != want {

@@ -162,7 +162,7 @@ func TestExtendedAttributesAreInSnapshotsClonesAndTheTrashAndGoWithThose(t *test
 		l.trim()
 		l.Must(l.b.clone("/p/.snapshot/v1/d", "/p/clone", false))
 		l.expectXattr(old, "/p/.snapshot/v1/d", "/p/.snapshot/v1/d/f", "/p/clone", "/p/clone/f")
-		diff, err := l.b.DiffSnapshots(l.Context(), l.attr("/p").Ino, "v1", "v2")
+		diff, err := l.b.DiffSnapshots(l.Context(), l.attr("/p").Ino, "v1", "v2", fs.DiffOptions{})
 		if got := fmt.Sprint(diff); err != nil || got != "[{changed d/} {changed d/f}]" {
 			l.Errorf("the snapshots differ by %s: %v", got, err)
 		}

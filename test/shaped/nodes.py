@@ -43,6 +43,8 @@ class Cluster:
         with open(os.open(key_file, os.O_WRONLY | os.O_CREAT, 0o600), "w") as key:
             key.write(secrets.token_hex(32))
         self.frontend_machines, self.processes, self.mounts = [], [], []
+        self.more_clients = []  # machines that share the load with the client
+        self.stopped = set()  # the numbers of front-ends
         self.prefixes = {}  # each node's address, and the command that runs a program on its machine and cores
         # Otherwise a build that has this flag would encrypt all that passes between the namespaces.
         self.server_flags = [flag for flag in ["--trusted-network"] if flag in eventually([binary, "server", "--help"])]
@@ -101,6 +103,19 @@ class Cluster:
         process = self.start(name, machine.enter + pinned(cores), arguments)
         self.file["frontends"].append({"name": name, "s3": f"http://{s3}", "nfs": nfs, "mount": nfs, "admin": f"http://{admin}", **process})
 
+    def stop_frontends(self, numbers: range) -> None:
+        self.stopped.update(numbers)
+        pids = [self.file["frontends"][n]["pid"] for n in numbers]
+        for process in (p for p in self.processes if p.pid in pids):
+            process.terminate()
+            process.wait()
+
+    def restart_frontends(self, numbers: range) -> None:
+        for frontend in (self.file["frontends"][n] for n in numbers):
+            _, prefix = self.prefixes[frontend["name"]]
+            self.processes.append(subprocess.Popen(prefix + frontend["argv"]))
+        self.stopped.difference_update(numbers)
+
     def add_relays(self, binary: str) -> None:
         """Starts a bare relay beside each node, for `shoal bench train --table`."""
         enclosures = self.file["enclosures"]
@@ -147,7 +162,8 @@ class Cluster:
 
     def ask_frontends(self, page):
         curl = ["curl", "--silent", "--show-error", "--fail", "--noproxy", "*"]
-        return "".join(eventually([*m.enter, *curl, f"{f['admin']}/{page}"]) for m, f in zip(self.frontend_machines, self.file["frontends"]))
+        running = [pair for n, pair in enumerate(zip(self.frontend_machines, self.file["frontends"])) if n not in self.stopped]
+        return "".join(eventually([*m.enter, *curl, f"{f['admin']}/{page}"]) for m, f in running)
 
     def values(self, metric: str) -> list[float]:
         """Returns a metric of each front-end that has it."""

@@ -16,12 +16,13 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 from collections.abc import Callable
 
 import network
 import nodes
 
-FAULT_DELAY = 0.3  # seconds into the last checkpoint
+FROZEN_SECONDS = 20
 THROTTLED_MB_PER_S = 2.5
 PARITY_STRIPS, WIDEST_STRIPE = 2, 24
 
@@ -51,9 +52,14 @@ def parse_options():
     option("--slow-frontends", type=int, default=0, help="slow the first so many, by one or both of the next two options")
     option("--slow-frontend-link", type=float, default=0, help="MB/s of their links, each way")
     option("--slow-frontend-cpu", type=float, default=0, help="the share of every 100 ms for which they may run")
+    option("--clients", type=int, default=1, help="machines that share the load, over NFS or S3")
+    option("--slow-clients", type=int, default=0, help="give the last so many a slow link")
+    option("--slow-client-link", type=float, default=0, help="MB/s of that, each way")
     option("--floating", type=int, default=0, help="floating addresses for each front-end; every client keeps to one")
     option("--ignore-mark", action="store_true", help="give the switch no priority class")
-    option("--fault", choices=["throttled-server", "frozen-server"], help="strikes during the last checkpoint")
+    option("--fault", choices=["throttled-server", "frozen-server", "frozen-frontend", "late-frontends"],
+           help="strikes during the last checkpoint; with the last, every second front-end starts only then")
+    option("--fault-delay", type=float, default=0.3, help="seconds into that checkpoint")
     for role in "frontend", "enclosure", "load":
         option(f"--{role}-cores", help="as for taskset")
     option("--table", action="store_true", help="run bare relays too, and print where the time went on standard error")
@@ -69,6 +75,10 @@ def parse_options():
         parser.error("--slow-frontends goes with --slow-frontend-link or --slow-frontend-cpu")
     if not 0 <= options.slow_frontends <= options.frontends or not 0 <= options.slow_frontend_cpu < 1:
         parser.error("--slow-frontends must be at most --frontends, and --slow-frontend-cpu a share below 1")
+    if bool(options.slow_clients) != bool(options.slow_client_link) or not 0 <= options.slow_clients < options.clients:
+        parser.error("--slow-clients goes with --slow-client-link, and must be less than --clients")
+    if options.clients > 1 and options.protocol == "mount":
+        parser.error("--clients does not go with mounts")
     if options.fault and options.link:
         parser.error("--fault does not go with --link")
     return options
@@ -78,6 +88,10 @@ def frontend_links(options: argparse.Namespace) -> list[float]:
     """Returns the MB/s of each front-end's link, or 0 where it has no limit."""
     slow = options.slow_frontend_link or options.frontend_link
     return [slow if n < options.slow_frontends else options.frontend_link for n in range(options.frontends)]
+
+
+def late_frontends(options: argparse.Namespace) -> range:
+    return range(1, options.frontends, 2)
 
 
 def enclosure_links(options: argparse.Namespace) -> float:
@@ -90,12 +104,16 @@ def enclosure_links(options: argparse.Namespace) -> float:
 def start_cluster(options, directory, cleanup):
     """Returns the cluster, and its enclosures' machines."""
     network.start_switch(bool(options.floating))
-    has_network = options.floating or options.link or options.fault or any(frontend_links(options))
-    count = 1 + options.enclosures + options.frontends
+    has_network = options.floating or options.link or options.fault or options.clients > 1 or any(frontend_links(options))
+    count = options.enclosures + options.frontends + options.clients
     client, *machines = (network.Machine(n, bool(options.floating)) if has_network else network.Loopback for n in range(count))
-    enclosures, frontends = machines[: options.enclosures], machines[options.enclosures :]
+    enclosures, others = machines[: options.enclosures], machines[options.enclosures :]
+    frontends, more_clients = others[: options.frontends], others[options.frontends :]
+    for machine in more_clients[len(more_clients) - options.slow_clients :]:
+        machine.limit(options.slow_client_link, not options.ignore_mark)
 
     cluster = nodes.Cluster(options.shoal, directory, client)
+    cluster.more_clients = more_clients
     cleanup.callback(cluster.stop)  # An enclosure would make its drive again while that is removed.
     for number, machine in enumerate(enclosures):
         if options.link:
@@ -113,6 +131,8 @@ def start_cluster(options, directory, cleanup):
     cluster.await_service()
     if options.floating:
         cluster.float_addresses(options.floating)
+    if options.fault == "late-frontends":
+        cluster.stop_frontends(late_frontends(options))
     for _ in range(options.mounts if options.protocol == "mount" else 0):
         cluster.add_mount(options.load_cores, ["--write-behind", *options.mount_flag])
     return cluster, enclosures
@@ -135,7 +155,14 @@ def start_disturbing(options: argparse.Namespace, cluster: nodes.Cluster, enclos
 
 def strike(options, cluster, enclosures):
     server = cluster.file["enclosures"][-1]["servers"][0]
-    if options.fault == "frozen-server":
+    if options.fault == "late-frontends":
+        cluster.restart_frontends(late_frontends(options))
+    elif options.fault == "frozen-frontend":
+        pid = cluster.file["frontends"][-1]["pid"]
+        os.kill(pid, signal.SIGSTOP)
+        time.sleep(FROZEN_SECONDS)
+        os.kill(pid, signal.SIGCONT)
+    elif options.fault == "frozen-server":
         os.kill(server["pid"], signal.SIGSTOP)
     else:
         enclosures[-1].limit(THROTTLED_MB_PER_S, not options.ignore_mark, tcp_port=server["addr"].split(":")[1])
@@ -146,6 +173,12 @@ def train(options, cluster, enclosures, on_last_checkpoint):
     carried, sent, first_epoch = 0, 0, cluster.epoch()
     route = ["--protocol=posix", "--mounts=" + ",".join(cluster.mounts)] if cluster.mounts else [f"--protocol={options.protocol}"]
     argv = [options.loader or options.shoal, "bench", "train", "--cluster", cluster.path, "--json", "--keep", *route, *["--table"] * options.table, *["--pinned"] * bool(options.floating), *options.load]
+    clients = [cluster.client, *cluster.more_clients]
+    if cluster.more_clients:
+        argv += [f"--clients={len(clients)}", "--run-id=shaped"]
+    for index, machine in enumerate(cluster.more_clients, 1):
+        prefix = machine.enter + nodes.pinned(options.load_cores)
+        cluster.processes.append(subprocess.Popen([*prefix, *argv, f"--client-index={index}"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
     with tempfile.TemporaryFile() as result:
         load = subprocess.Popen(cluster.client.enter + nodes.pinned(options.load_cores) + argv, stdout=result, stderr=subprocess.PIPE, text=True)
         line = ""
@@ -153,12 +186,12 @@ def train(options, cluster, enclosures, on_last_checkpoint):
             match line.split():
                 case ["checkpoint", number, "of", rounds, "started"]:
                     carried -= network.bytes_into(enclosures)
-                    sent -= network.bytes_out_of([cluster.client])
+                    sent -= network.bytes_out_of(clients)
                     if number == rounds:
                         on_last_checkpoint()
                 case ["checkpoint", _, "of", _, "saved", *_]:
                     carried += network.bytes_into(enclosures)
-                    sent += network.bytes_out_of([cluster.client])
+                    sent += network.bytes_out_of(clients)
                 case _ if options.table or "--table" in options.load:
                     print(line, end="", file=sys.stderr)
         if load.wait():
@@ -216,15 +249,19 @@ def brief(figures: dict[str, float]) -> str:
     return ", ".join(form.format(figures[name]) for name, form in forms.items() if name in figures)
 
 
-def main():
-    options = parse_options()
+def enter_namespaces() -> None:
     if os.getpid() != 1:  # When process 1 ends, so does every node.
         user = ["--map-root-user"] if os.geteuid() else []
         os.execvp("unshare", ["unshare", *user, "--net", "--pid", "--mount-proc", "--kill-child", *sys.argv])
+
+
+def main():
+    options = parse_options()
+    enter_namespaces()
     with tempfile.TemporaryDirectory(prefix="shoal-shaped.", dir=options.dir) as directory, contextlib.ExitStack() as cleanup:
         cluster, enclosures = start_cluster(options, directory, cleanup)
         start_disturbing(options, cluster, enclosures)
-        fault = threading.Timer(FAULT_DELAY, strike, (options, cluster, enclosures))
+        fault = threading.Timer(options.fault_delay, strike, (options, cluster, enclosures))
         result = train(options, cluster, enclosures, fault.start if options.fault else lambda: None)
         figures = figures_of(options, cluster, result)
         print(json.dumps(figures))
@@ -234,4 +271,5 @@ def main():
                 file.write(cluster.ask_frontends("metrics"))
 
 
-main()
+if __name__ == "__main__":
+    main()

@@ -33,6 +33,9 @@ func (r *run) planChanges(p *plan) {
 	if r.operator.IntN(6) == 0 {
 		changes = append(changes, r.draining())
 	}
+	if r.deceivesLookups {
+		changes = append(changes, upgrade())
+	}
 	for _, c := range changes {
 		due := oneOf(r.operator, p.due...)
 		through := oneOf(r.operator, r.posts...)

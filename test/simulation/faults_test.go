@@ -59,6 +59,9 @@ func (r *run) planFaults(requests int) *plan {
 	if r.isMired {
 		faults = []fault{r.powerCut(r.driveFaults())}
 	}
+	if r.deceivesLookups {
+		faults = oneOf(r.random, []fault{r.island(victim)}, r.lostWrites())
+	}
 	if r.copies != nil {
 		faults = []fault{r.plainRestart(victim)}
 	}
@@ -151,7 +154,10 @@ func (r *run) cut() fault {
 }
 
 func (r *run) partialCut(enclosures ...int) fault {
-	p := oneOf(r.random, r.posts...)
+	return oneOf(r.random, r.posts...).cutFrom(enclosures...)
+}
+
+func (p *post) cutFrom(enclosures ...int) fault {
 	return fault{fmt.Sprint("cut ", p.name, " from enclosures ", enclosures), func() func() {
 		host := p.machine()
 		host.Cut(enclosures...)

@@ -4,7 +4,7 @@ import "regexp"
 
 // virtual lists the packages whose tests keep virtual time.
 var virtual = []string{
-	"./internal/cell", "./internal/cluster", "./internal/csi/volume", "./internal/fs", "./internal/fsck", "./internal/lifecycle",
+	"./internal/cell", "./internal/cluster", "./internal/csi/volume", "./internal/fs", "./internal/fsck", "./internal/job", "./internal/lifecycle",
 	"./internal/lock", "./internal/stripe", "./internal/tree", "./internal/txn", "./internal/upkeep",
 	"./test/costs", "./test/crowd", "./test/fullsize", "./test/projects", "./test/restart", "./test/simulation", "./test/stale",
 }

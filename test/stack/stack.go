@@ -107,7 +107,19 @@ func (w *World) Start() *Frontend {
 
 // StartOn is Start for when it may fail.
 func (w *World) StartOn(ctx context.Context, host *sim.Host, hintBytes int64) (*Frontend, error) {
-	session, err := w.JoinFrom(ctx, w.T, host, cluster.Options{})
+	return w.start(ctx, host, hintBytes, cluster.Options{})
+}
+
+// StartTool starts the session of a command, to which no upkeep falls.
+func (w *World) StartTool() *Frontend {
+	w.Helper()
+	f, err := w.start(w.Context(), w.NewHost(), defaultHints, cluster.Options{Tool: true})
+	w.Must(err)
+	return f
+}
+
+func (w *World) start(ctx context.Context, host *sim.Host, hintBytes int64, o cluster.Options) (*Frontend, error) {
+	session, err := w.JoinFrom(ctx, w.T, host, o)
 	if err != nil {
 		return nil, err
 	}

@@ -103,7 +103,7 @@ func (a Actor) step(ended *chan struct{}) (more bool) {
 		writes = 0
 	}
 	paused := a.Host.PauseBefore(func(_ int, op *fabric.Op) bool {
-		if op.Urgent || len(op.Patches) == 0 {
+		if op.Urgent || !op.WritesDurably() {
 			return false
 		}
 		writes--

@@ -36,6 +36,7 @@ var clauses = []struct {
 	{"NewEpochFencesBulk", func(s *subject) { newEpochFences(s, bulk) }},
 	{"NewEpochFencesFast", func(s *subject) { newEpochFences(s, fast) }},
 	{"Restart", restart},
+	{"ScratchLastsUntilARestart", scratchLastsUntilARestart},
 	{"EmptiedDrive", emptiedDrive},
 	{"KilledServer", func(s *subject) { failsOver(s, Process.Kill, Process.Restart) }},
 	{"FrozenServer", func(s *subject) { failsOver(s, Process.Freeze, Process.Thaw) }},
@@ -195,6 +196,11 @@ func refusesMalformedOps(s *subject) {
 		write(bulk, at(0, random(block)), at(block, random(block))),
 		cas(fast, at(0, make([]byte, fabric.MaxCompare+1))),
 		cas(fast, at(size, word(0))),
+		{Space: fabric.Scratch + 1},
+		read(fabric.Scratch, size/fabric.ScratchShare, 1),
+		write(fabric.Scratch, at(size/fabric.ScratchShare-1, word(1))),
+		write(fabric.Scratch, fabric.Patch{Zeros: 8}),
+		cas(fabric.Scratch, at(0, word(0)), at(0, word(1))),
 	} {
 		s.expect(fabric.ErrInvalid, op)
 	}
@@ -255,6 +261,20 @@ func restart(s *subject) {
 	s.expect(fabric.ErrIncarnation, guarded(read(fast, 0, 0), 3, before.Incarnation))
 	s.expectBytes(fast, 7, data)
 	s.expectBytes(bulk, block, data)
+}
+
+func scratchLastsUntilARestart(s *subject) {
+	before, data := s.drive(0), random(100)
+	s.expect(nil, guarded(write(fabric.Scratch, at(block-7, data)), 3, before.Incarnation))
+	s.expectBytes(fabric.Scratch, block-7, data)
+	s.expectBytes(fast, block-7, word(0))
+	if s.drive(0) != before {
+		s.Fatal("a write to Scratch has changed the drive")
+	}
+	s.rig.RestartEnclosure()
+	s.drive(0)
+	s.expect(fabric.ErrIncarnation, guarded(read(fabric.Scratch, 0, 8), 3, before.Incarnation))
+	s.expectBytes(fabric.Scratch, block-7, word(0))
 }
 
 func emptiedDrive(s *subject) {

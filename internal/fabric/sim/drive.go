@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"shoal/internal/fabric"
+	"shoal/internal/fabric/versions"
+	"shoal/internal/fabric/wire"
 )
 
 // A Drive is one simulated device.
@@ -16,6 +18,8 @@ type Drive struct {
 	size  int64
 	contents
 	incarnation uint64
+	versions    versions.Memory
+	scratch     space
 	lost        bool
 	copied      bool // and not yet adopted
 	full        bool
@@ -81,7 +85,11 @@ func (d *Drive) empty() {
 	d.reopen()
 }
 
-func (d *Drive) reopen() { d.incarnation = d.world.random.Uint64() | 1 }
+func (d *Drive) reopen() {
+	d.incarnation = d.world.random.Uint64() | 1
+	d.versions = versions.Memory{}
+	d.scratch = space{}
+}
 
 // Snapshot copies the drive.
 func (d *Drive) Snapshot() (s Snapshot) {
@@ -134,9 +142,26 @@ func (d *Drive) Peek(s fabric.Space, offset int64, length int) []byte {
 	return data
 }
 
-// Poke overwrites bytes of the drive, past every guard and fault.
+// Poke writes bytes to the drive, past every guard and fault.
 func (d *Drive) Poke(s fabric.Space, offset int64, data []byte) {
-	d.world.change(func() { d.spaces[s].write(offset, data) })
+	d.world.change(func() {
+		d.spaces[s].write(offset, data)
+		if s == fabric.Fast {
+			d.versions.Wrote(fabric.Patch{}, []fabric.Patch{{Offset: offset, Data: data}})
+		}
+	})
+}
+
+// LoseWrites takes some bytes of Fast back to what they were in s. The drive does not restart, and is not told.
+func (d *Drive) LoseWrites(s Snapshot, offset int64, length int) {
+	d.world.change(func() {
+		for number, page := range d.spaces[fabric.Fast] {
+			start := number * pageSize
+			if from, to := max(start, offset), min(start+pageSize, offset+int64(length)); from < to {
+				s.contents.spaces[fabric.Fast].read(from, page[from-start:to-start])
+			}
+		}
+	})
 }
 
 // Flip inverts one byte.
@@ -191,9 +216,13 @@ func (d *Drive) apply(op *fabric.Op) error {
 	if err := d.admit(op); err != nil {
 		return err
 	}
+	if op.Space == fabric.Scratch {
+		d.useScratch(op)
+		return nil
+	}
 	s := d.spaces[op.Space]
 	if op.Verb == fabric.Read {
-		s.read(op.Offset, op.Into)
+		d.read(op.Space, op.Offset, op.Into)
 		offset := op.Offset
 		for _, piece := range op.Scatter {
 			s.read(offset, piece)
@@ -202,7 +231,7 @@ func (d *Drive) apply(op *fabric.Op) error {
 		return nil
 	}
 	if !d.matches(op) {
-		s.read(op.Offset, op.Into)
+		d.read(op.Space, op.Offset, op.Into)
 		return fabric.ErrMismatch
 	}
 	if d.full && slices.ContainsFunc(op.Patches, s.grows) {
@@ -219,7 +248,27 @@ func (d *Drive) apply(op *fabric.Op) error {
 			s.write(p.Offset, p.Data)
 		}
 	}
+	if op.Space == fabric.Fast {
+		d.versions.Wrote(wire.RequestFor(op).Compare, op.Patches)
+	}
 	return nil
+}
+
+func (d *Drive) useScratch(op *fabric.Op) {
+	if op.Verb == fabric.Read {
+		d.scratch.read(op.Offset, op.Into)
+		return
+	}
+	for _, p := range op.Patches {
+		d.scratch.write(p.Offset, p.Data)
+	}
+}
+
+func (d *Drive) read(s fabric.Space, offset int64, into []byte) {
+	d.spaces[s].read(offset, into)
+	if s == fabric.Fast {
+		d.versions.Check(into, offset)
+	}
 }
 
 // tear applies some of the blocks of a Bulk write.
@@ -254,6 +303,8 @@ func (d *Drive) admit(op *fabric.Op) error {
 		return fabric.ErrInvalid
 	case guarded && op.Guard.Incarnation != d.incarnation:
 		return fabric.ErrIncarnation
+	case op.Space == fabric.Scratch:
+		return nil
 	case op.Owner != 0 && d.owner != 0 && op.Owner != d.owner:
 		return fabric.ErrWrongOwner
 	}
@@ -276,11 +327,14 @@ func (d *Drive) matches(op *fabric.Op) bool {
 	}
 	var buffer [fabric.MaxCompare]byte
 	found := buffer[:len(op.Compare.Data)]
-	d.spaces[fabric.Fast].read(op.Compare.Offset, found)
+	d.read(fabric.Fast, op.Compare.Offset, found)
 	return bytes.Equal(found, op.Compare.Data)
 }
 
 func wellFormed(op *fabric.Op, size int64) bool {
+	if op.Space == fabric.Scratch {
+		return new(wire.RequestFor(op)).Valid(size) && !op.ScattersWrongly()
+	}
 	within := func(offset, length int64) bool { return offset >= 0 && length >= 0 && offset <= size-length }
 	fits := func(offset, length int64) bool {
 		return within(offset, length) && (op.Space == fabric.Fast || (offset|length)%fabric.BulkBlock == 0)

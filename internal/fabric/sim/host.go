@@ -44,7 +44,7 @@ type Stats struct {
 }
 
 // A Match picks out an Op on its way to an enclosure. It is called with the
-// world locked, and must not keep or change the Op.
+// world locked, and must not keep or change the Op. It is shown none of Scratch, for which nothing waits alone.
 type Match func(enclosure int, op *fabric.Op) bool
 
 // Nth matches the n'th Op from now, counting from 1, that is not urgent.

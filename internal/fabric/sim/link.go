@@ -143,7 +143,7 @@ func (m *message) depart() {
 		h.world.after(h.latency(), completion, m)
 		return
 	}
-	if t := h.trap; t != nil && m.op != nil && m.sends == 0 && t.match(m.server.enclosure.index, m.op) {
+	if t := h.trap; t != nil && m.op != nil && m.op.Space != fabric.Scratch && m.sends == 0 && t.match(m.server.enclosure.index, m.op) {
 		h.trap, h.paused = nil, true
 		if !t.after {
 			close(t.sprung)
@@ -235,7 +235,9 @@ func (m *message) arrive() {
 		m.err = fabric.ErrInvalid
 		m.answer()
 	default:
-		m.server.enclosure.throughput.Count(m.op.Verb, m.op.ReadLength(), patchBytes(m.op))
+		if m.op.Space != fabric.Scratch {
+			m.server.enclosure.throughput.Count(m.op.Verb, m.op.ReadLength(), patchBytes(m.op))
+		}
 		m.server.enclosure.driveFor(m.op).serve(m)
 	}
 }
@@ -250,7 +252,8 @@ func (m *message) miss() {
 	h.world.after(delay, timeout, m)
 }
 
-func (m *message) writes() bool { return m.op != nil && len(m.op.Patches) > 0 }
+// writes reports whether m has something for the disk.
+func (m *message) writes() bool { return m.op != nil && m.op.WritesDurably() }
 
 // straggler returns a copy of the request that can land after its Op is done.
 func (m *message) straggler() *message {

@@ -1,41 +1,22 @@
 package sim
 
-import "shoal/internal/fabric"
+import (
+	"shoal/internal/fabric"
+	"shoal/internal/fabric/sparse"
+)
 
-const pageSize = 4096
+const pageSize = sparse.PageSize
 
-// A space is a sparse range of bytes: the pages that have been written, by number.
-type space map[int64]*[pageSize]byte
+// A space is the bytes of a fabric.Space.
+type space sparse.Bytes
 
-func (s space) read(offset int64, into []byte) {
-	for len(into) > 0 {
-		n := min(len(into), int(pageSize-offset%pageSize))
-		if page := s[offset/pageSize]; page != nil {
-			copy(into[:n], page[offset%pageSize:])
-		} else {
-			clear(into[:n])
-		}
-		offset, into = offset+int64(n), into[n:]
-	}
-}
+func (s space) read(offset int64, into []byte)  { sparse.Bytes(s).Read(offset, into) }
+func (s space) write(offset int64, data []byte) { sparse.Bytes(s).Write(offset, data) }
 
-func (s space) write(offset int64, data []byte) {
-	for len(data) > 0 {
-		n := copy(s.page(offset)[offset%pageSize:], data)
-		offset, data = offset+int64(n), data[n:]
-	}
-}
-
-func (s space) flip(offset int64) { s.page(offset)[offset%pageSize] ^= 0xff }
-
-// page returns the page that holds offset, which it creates if need be.
-func (s space) page(offset int64) *[pageSize]byte {
-	page := s[offset/pageSize]
-	if page == nil {
-		page = new([pageSize]byte)
-		s[offset/pageSize] = page
-	}
-	return page
+func (s space) flip(offset int64) {
+	var b [1]byte
+	s.read(offset, b[:])
+	s.write(offset, []byte{^b[0]})
 }
 
 // zero visits the written pages, since the range is usually far larger.

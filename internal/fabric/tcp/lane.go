@@ -292,7 +292,9 @@ func (ln *lane) receive(conn io.Reader) error {
 		}
 		ln.outstanding.Add(-1)
 		ln.load.end(&c)
-		if c.share != nil {
+		if ln.kind == bulkReadLane {
+			ln.noteLongRead(c)
+		} else if c.share != nil {
 			c.share.answered(ln.queueing(), ln.path.link.smallQueueing())
 		}
 		c.finish(reply.Err)

@@ -47,6 +47,7 @@ func (n network) Dial(servers []string) fabric.Link {
 		credentials: n.credentials,
 		onSilence:   n.onSilence,
 		window:      newWindow(),
+		readWindow:  newReadWindow(),
 		servers:     servers,
 		paths:       make([]atomic.Pointer[path], len(servers)),
 		crawlsUntil: make([]atomic.Int64, len(servers)),
@@ -67,7 +68,7 @@ type call struct {
 	sent    bool // at least partly, on some path
 	detours int
 	pinned  bool   // to its path, with which it fails
-	share   *share // of the window, if it is a large write
+	share   *share // of a window, if it has had to pass one
 
 	bulkBytes int           // that it reads from Bulk, or writes there
 	enqueued  time.Duration // the uptime at which a lane took it, if it has bulkBytes
@@ -85,6 +86,7 @@ type link struct {
 	credentials *wire.Credentials
 	onSilence   func(time.Duration) // or nil
 	window      *window
+	readWindow  *window
 	servers     []string
 	paths       []atomic.Pointer[path]   // by server; nil while down; stored under mu
 	favourite   atomic.Uint32            // picks the server for small Ops, which batch best together
@@ -99,6 +101,8 @@ type link struct {
 	// compared says that the paths that are up have been seen to lead to one enclosure.
 	compared  atomic.Bool
 	comparing sync.Mutex
+
+	windowsReadsUntil atomic.Int64 // an uptime: see window_reads.go
 
 	lastMet atomic.Pointer[wire.Peer] // the server of the latest handshake
 
@@ -120,17 +124,19 @@ func (l *link) Start(op *fabric.Op, done *sync.WaitGroup) {
 	case !r.Valid(math.MaxInt64) || op.ScattersWrongly():
 		c.finish(fabric.ErrInvalid)
 	case r.Space == fabric.Bulk && !r.Urgent && r.DataLength() >= minWindowed:
-		l.routeInTurn(c, r.DataLength())
+		l.routeInTurn(c, l.window)
+	case c.bulkBytes >= minWindowed && kindOf(op) == bulkReadLane && l.windowsReads():
+		l.routeInTurn(c, l.readWindow)
 	default:
 		l.route(c)
 	}
 }
 
-// routeInTurn routes a large write once the window has room for it.
-func (l *link) routeInTurn(c call, bytes int) {
-	c.share = &share{bytes: bytes}
+// routeInTurn routes a large transfer once a window has room for it.
+func (l *link) routeInTurn(c call, w *window) {
+	c.share = &share{bytes: c.bulkBytes}
 	c.share.send = func() { l.route(c) }
-	l.window.enter(c.share)
+	w.enter(c.share)
 }
 
 // route hands c to a path, or parks it until there is one.

@@ -22,6 +22,9 @@ import (
 // been answered, and the link rests. That is only for the sake of small requests, so it is
 // not done where the switches let those pass.
 type window struct {
+	target time.Duration // for the queue
+	least  int           // size
+
 	mu        sync.Mutex
 	size      int
 	inFlight  int
@@ -57,7 +60,7 @@ type share struct {
 	rest   time.Duration
 }
 
-func newWindow() *window { return &window{size: minWindow} }
+func newWindow() *window { return &window{size: minWindow, target: targetQueue, least: minWindow} }
 
 // enter calls s.send once there is room, and may return before that. The write
 // must then end with a call of s.end.
@@ -76,11 +79,11 @@ func (s *share) answered(queued, smallQueued time.Duration) {
 	w := s.window
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.congested = queued > targetQueue
+	w.congested = queued > w.target
 	switch {
 	case w.congested:
-		excess := queued - targetQueue
-		w.size = max(w.size-int(float64(s.bytes)*excess.Seconds()/queued.Seconds()), minWindow)
+		excess := queued - w.target
+		w.size = max(w.size-int(float64(s.bytes)*excess.Seconds()/queued.Seconds()), w.least)
 		if smallQueued > targetQueue {
 			s.rest = min(restFactor*excess, maxRest)
 			rests.Add(s.rest.Seconds())

@@ -10,7 +10,7 @@ package wire
 //
 // Version 5 adds the checksum of Bulk writes, and the handshake's proof of addresses. Version 4 is
 // refused, since whoever relays its handshake gets the connection.
-// Sparse writes and shared replies need no version: see sparse.go and shared.go.
+// The Scratch space, sparse writes and shared replies need no version: see sparse.go and shared.go.
 const (
 	Version       = 5
 	OldestVersion = 5

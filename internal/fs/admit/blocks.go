@@ -22,19 +22,21 @@ const (
 // for the caller to bound the number of streams.
 const StreamMemory = smallBlock
 
+// The runtime keeps whatever contains a pool alive for two more collections. In a test, that would be a whole cluster.
+var largeBlocks, smallBlocks sync.Pool
+
 type Blocks struct {
-	large, small sync.Pool
-	largeInUse   atomic.Int64
-	mostLarge    int // 0 means maxLarge
+	largeInUse atomic.Int64
+	mostLarge  int // 0 means maxLarge
 }
 
 type Block struct{ Bytes []byte }
 
 func (p *Blocks) Get(want int64) *Block {
-	pool, size := &p.small, smallBlock
+	pool, size := &smallBlocks, smallBlock
 	if want > smallBlock && p.largeInUse.Load() < int64(cmp.Or(p.mostLarge, maxLarge)) {
 		p.largeInUse.Add(1)
-		pool, size = &p.large, LargeBlock
+		pool, size = &largeBlocks, LargeBlock
 	}
 	if b, ok := pool.Get().(*Block); ok {
 		return b
@@ -45,9 +47,9 @@ func (p *Blocks) Get(want int64) *Block {
 func (p *Blocks) Put(b *Block) {
 	if b.IsLarge() {
 		p.largeInUse.Add(-1)
-		p.large.Put(b)
+		largeBlocks.Put(b)
 	} else {
-		p.small.Put(b)
+		smallBlocks.Put(b)
 	}
 }
 

@@ -22,7 +22,9 @@ type Gate struct {
 	// oldest has waited for patience, if that is set, the newest goes first, but
 	// for one time in oldestOneIn, lest anyone starve.
 	Patience time.Duration
-	// least is the number of turns that it has however slow the work is. 0 means MinTurns.
+	// Sessions, if not nil, returns how many front-ends share the links. It is set before the first write.
+	Sessions func() int
+	// least is the number of turns that it has however slow the work is. 0 means what floor says.
 	least int
 
 	Mu         sync.Mutex
@@ -61,6 +63,9 @@ const (
 	GateTime           = 400 * time.Millisecond
 	MinTurns, MaxTurns = 2 * BlocksAhead, 128
 	maxStretch         = 6
+	// Many front-ends share allMinTurns instead, down to crowdMinTurns each. With MinTurns
+	// each they would put seconds of writes in the network, and all else would wait behind those.
+	allMinTurns, crowdMinTurns = 128, 4
 
 	UploadPatience = 750 * time.Millisecond
 	oldestOneIn    = 8
@@ -119,7 +124,14 @@ func (g *Gate) fade() {
 }
 
 // limit is the number of turns that may be out at once.
-func (g *Gate) limit() int { return min(max(int(g.recent), cmp.Or(g.least, MinTurns)), g.ceiling()) }
+func (g *Gate) limit() int { return min(max(int(g.recent), g.floor()), g.ceiling()) }
+
+func (g *Gate) floor() int {
+	if g.Sessions == nil {
+		return cmp.Or(g.least, MinTurns)
+	}
+	return min(max(allMinTurns/g.Sessions(), crowdMinTurns), MinTurns)
+}
 
 func (g *Gate) ceiling() int { return cmp.Or(g.most, MaxTurns) }
 

@@ -218,3 +218,12 @@ func TestStragglersWidenAGateWithinItsBounds(t *testing.T) {
 		})
 	}
 }
+
+func TestManyFrontEndsShareTheLeastTurns(t *testing.T) {
+	for sessions, want := range map[int]int{1: MinTurns, 8: MinTurns, 16: 8, 80: crowdMinTurns} {
+		g := Gate{Sessions: func() int { return sessions }}
+		if got := g.limit(); got != want {
+			t.Errorf("one of %d front-ends has %d turns, and should have %d", sessions, got, want)
+		}
+	}
+}

@@ -30,6 +30,9 @@ func (i Ino) LayoutKey(end int64, index int) []byte {
 	return binary.BigEndian.AppendUint32(i.Numbered(LayoutRecord, uint64(end)), uint32(index))
 }
 
+// LayoutIndex returns the index in a key that LayoutKey has made.
+func LayoutIndex(key []byte) int { return int(binary.BigEndian.Uint32(key[len(key)-4:])) }
+
 // IsFirstLayoutKey reports whether a key of the Inodes range is that of a file's first part, which may be the source of a clone.
 func IsFirstLayoutKey(key []byte) bool {
 	ino, kind, _ := ParseKey(key)

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"cmp"
+	"encoding/binary"
 
 	"shoal/internal/codec"
 )
@@ -92,3 +93,27 @@ func (n *Inode) HadOtherNames() bool { return n.Kind != Directory && n.LinkGener
 
 // IsOneChunk is true of most files. That chunk is next to the inode, and can go in the same CAS.
 func (n *Inode) IsOneChunk() bool { return n.Size > 0 && n.Size <= ChunkSize }
+
+// A NameHint says where a project's file has lately had a name. Only the entry itself can tell whether it has one there.
+// It takes the place of the name that a new inode was made for, and starts with a slash, which no name does.
+//
+//	parent: | directory |    name: | '/' | lane (2) |
+type NameHint struct {
+	Dir  Ino
+	Lane uint16
+}
+
+// SetNameHint does nothing if the inode needs those fields for something else.
+func (n *Inode) SetNameHint(hint NameHint) {
+	if n.Project != 0 && n.Kind != Directory && !n.Is(Unclaimed|Removed) && n.BucketRemoval() == 0 {
+		n.Parent, n.Name = hint.Dir, binary.BigEndian.AppendUint16([]byte{'/'}, hint.Lane)
+	}
+}
+
+// NameHint returns the zero hint if the inode has none.
+func (n *Inode) NameHint() NameHint {
+	if len(n.Name) != 1+laneSize || n.Name[0] != '/' {
+		return NameHint{}
+	}
+	return NameHint{n.Parent, binary.BigEndian.Uint16(n.Name[1:])}
+}

@@ -78,6 +78,14 @@ func KeyName(key []byte) string {
 	return string(key[InodeKeySize+1+laneSize:])
 }
 
+// KeyLane returns the lane of an entry.
+func KeyLane(key []byte) uint16 {
+	if key[0] == keyspace.Lanes {
+		return binary.BigEndian.Uint16(key[1:])
+	}
+	return binary.BigEndian.Uint16(key[InodeKeySize+1:])
+}
+
 func (i Ino) AppendNoticeKey() []byte { return i.Numbered(OpRecord, 0) }
 
 const SessionShift = 40

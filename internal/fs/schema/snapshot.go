@@ -11,7 +11,7 @@ import (
 
 // A Snapshot is a project's name for a cut. Once it is ready, its record never changes its length, so a full cluster can delete one.
 //
-//	| Snapshots | project | name |  ->  | state | id | cut | created | bytes | ancestor ...
+//	| Snapshots | project | name |  ->  | marked, state | id | cut | created | bytes | ancestor ...
 type Snapshot struct {
 	Project Ino
 	Name    string
@@ -25,7 +25,12 @@ type Snapshot struct {
 	Bytes int64
 	// Ancestors need the feature SnapshotAncestors.
 	Ancestors Ancestors
+	// IsMarked says that every change to its project since its cut has left a change mark. It needs the feature ChangeMarks.
+	IsMarked bool
 }
+
+// isMarked shares a byte with the state.
+const isMarked = 0x80
 
 // Ancestors are directories that are known to have lain above a snapshot's project at its cut, in 8 bytes each.
 type Ancestors string
@@ -82,7 +87,11 @@ func (s Snapshot) Encode() []byte {
 	if s.ID == 0 {
 		return nil
 	}
-	w := codec.Writer{byte(s.State)}.Word(uint64(s.ID)).Word(s.Cut).Word(uint64(s.Created)).Word(uint64(s.Bytes))
+	state := byte(s.State)
+	if s.IsMarked {
+		state |= isMarked
+	}
+	w := codec.Writer{state}.Word(uint64(s.ID)).Word(s.Cut).Word(uint64(s.Created)).Word(uint64(s.Bytes))
 	return append(w, s.Ancestors...)
 }
 
@@ -98,7 +107,9 @@ func DecodeSnapshot(key, value []byte) Snapshot {
 }
 
 func readSnapshot(r *codec.Reader) Snapshot {
-	s := Snapshot{State: SnapshotState(r.Byte()), ID: Ino(r.Word()), Cut: r.Word(), Created: Time(r.Word()), Bytes: int64(r.Word())}
+	state := r.Byte()
+	s := Snapshot{State: SnapshotState(state &^ isMarked), ID: Ino(r.Word()), Cut: r.Word(), Created: Time(r.Word()), Bytes: int64(r.Word())}
+	s.IsMarked = state&isMarked != 0
 	s.Ancestors = Ancestors(r.Rest())
 	r.Require(len(s.Ancestors)%ancestorSize == 0)
 	return s

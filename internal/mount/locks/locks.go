@@ -51,14 +51,12 @@ type File struct {
 	Opener uint32
 	// Flush returns once the writes to the file are durable, or have been refused.
 	Flush func()
-	// SavePages is set if the file can be mapped for writing. It returns once its dirty pages are durable, or have been refused.
-	SavePages func()
 	// BeforeRelease, if set, is called by Release if there are locks to release. Requests for the file's locks wait for it.
 	BeforeRelease func()
 
 	// closedAt is when a descriptor of it was last closed. It is under the table's lock.
 	closedAt time.Time
-	// process is that of the Opener, if it has SavePages.
+	// process is that of the Opener, if the file can be mapped for writing.
 	process uint32
 }
 
@@ -79,6 +77,9 @@ func (r Request) wire() nfsclient.Lock {
 
 // A Table is one mount's locks. It is safe for concurrent use.
 type Table struct {
+	// SavePages must be set before any file is noted as mappable. It returns once the dirty pages of some inodes are durable, or have been refused.
+	SavePages func(inodes []uint64)
+
 	pool   *pool.Pool
 	leases *leases
 	logger *slog.Logger

@@ -19,7 +19,7 @@ import (
 // The ancestor that passed a file on may have ended. So the files that the holder has open or mapped count too. They are
 // found when it asks for the lock. A write-back could not look: a munmap that waits for it keeps /proc from showing the mappings.
 
-// NoteMappable is for the open of a file that has SavePages. ForgetMappable must follow.
+// NoteMappable is for the open of a file that can be mapped for writing. ForgetMappable must follow.
 func (t *Table) NoteMappable(f *File) {
 	if family := t.families.of(f.Opener); len(family) > 0 {
 		f.process = family[0] // The thread may end before the process does.
@@ -92,12 +92,12 @@ func (t *Table) mappedUnder(h *holding) []*File {
 }
 
 func (t *Table) savePagesUnder(h *holding) {
-	isSaved := map[uint64]bool{}
+	inodes := map[uint64]bool{}
 	for _, f := range t.mappedUnder(h) {
-		if !isSaved[f.Ino] {
-			isSaved[f.Ino] = true
-			f.SavePages()
-		}
+		inodes[f.Ino] = true
+	}
+	if len(inodes) > 0 {
+		t.SavePages(slices.Collect(maps.Keys(inodes)))
 	}
 }
 

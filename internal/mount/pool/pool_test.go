@@ -236,3 +236,57 @@ func TestUpkeepDoesNotQueueBehindOtherCalls(t *testing.T) {
 		t.Errorf("the calls came on these connections: %+v", used)
 	}
 }
+
+func writeBulk(ctx context.Context, p *pool.Pool, affinity pool.Affinity) error {
+	_, err := p.Client(nfsclient.Cred{}, affinity).Write(ctx, p.Root(), 0, make([]byte, 64<<10), nfsclient.FileSync)
+	return err
+}
+
+func TestAShortWriteDoesNotQueueBehindBulk(t *testing.T) {
+	t.Parallel()
+	c := pooltest.New(t, 1)
+	p := c.Open()
+	if err := errors.Join(writeBulk(t.Context(), p, 0), write(t.Context(), p, 0)); err != nil {
+		t.Fatal(err)
+	}
+	if writes := c.Writes(); writes[0].Connection == writes[1].Connection {
+		t.Error("they came on one connection")
+	}
+}
+
+// The front-end answers pings all the while, so it is not given up.
+func TestAnOverdueWriteIsSentAgainWithItsXIDAndOnlyAfterAWait(t *testing.T) {
+	t.Parallel()
+	for name, clock := range map[string]func() time.Time{"dated": time.Now, "undated": nil} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := pooltest.NewWithClock(t, 2, clock)
+			p := c.Open()
+			for _, f := range c.Frontends() {
+				f.Delay(time.Hour)
+			}
+			stuck, _ := p.Pick(t.Context(), 0)
+			done := make(chan error, 1)
+			go func() { done <- writeBulk(t.Context(), p, 0) }()
+			pooltest.Await(t, "the write arrives", func() bool { return len(c.Writes()) > 0 })
+			first := c.Writes()[0]
+			for _, f := range c.Frontends() {
+				f.Delay(0)
+			}
+			pooltest.Await(t, "it is answered", func() bool {
+				// Only an answer from the other front-end shows that the write is overdue.
+				if other, err := p.PickForWrite(t.Context(), 0, 1<<20, stuck); err == nil && other != stuck {
+					other.Client(nfsclient.Cred{}).Write(t.Context(), p.Root(), 0, make([]byte, 64<<10), nfsclient.FileSync)
+				}
+				return len(done) > 0
+			})
+			if err := <-done; err != nil {
+				t.Fatal(err)
+			}
+			copies := slices.DeleteFunc(c.Writes(), func(w pooltest.Write) bool { return w.XID != first.XID })
+			if len(copies) < 2 || copies[1].Arrived.Sub(first.Arrived) < txn.Patience {
+				t.Errorf("the copies were %+v", copies)
+			}
+		})
+	}
+}

@@ -28,10 +28,6 @@ const (
 // avoidFor is how long a verdict lasts.
 const avoidFor = 30 * time.Second
 
-// A mount with one file cannot tell a slow front-end from a checkpoint, in which all are slow. The front-end can, and advises
-// as many mounts to leave as it has too many: see package shed. Each then avoids it for heedFor, and a file that has moved stays moved.
-const heedFor = 10 * time.Second
-
 // A lateness is the record of one kind of call on one link. It is under the pool's lock.
 type lateness struct {
 	// waited is the time in which some late call has been waiting, since the last break. The latest ended at lateUntil.
@@ -64,9 +60,6 @@ func (l *lateness) isRecent() bool {
 
 // noteAnswerTo is for each call that a link has answered. An append may have waited for other mounts' appends, as it would anywhere.
 func (l *Link) noteAnswerTo(call *nfsclient.Call, began time.Time) {
-	if call.IsAdvisedToLeave {
-		l.advisedAt.Store(new(time.Now()))
-	}
 	if !call.IsAppend {
 		l.noteAnswer(l.channelFor(call), began)
 	}
@@ -121,9 +114,6 @@ func (p *Pool) judge(suspect *Link, kind int) {
 func isWithinVerdict(t *time.Time) bool { return t != nil && time.Since(*t) < avoidFor }
 
 func (l *Link) isAvoided() bool {
-	if at := l.advisedAt.Load(); at != nil && time.Since(*at) < heedFor {
-		return true
-	}
 	return slices.ContainsFunc(l.channels(), func(c *channel) bool { return isWithinVerdict(c.avoidedAt.Load()) })
 }
 
@@ -136,5 +126,7 @@ func (l *Link) TakesNewCalls() bool {
 		return true
 	}
 	links, _ := l.pool.current()
-	return !slices.ContainsFunc(links, func(other *Link) bool { return other.life.Err() == nil && !other.isAvoided() })
+	return !slices.ContainsFunc(links, (*Link).isWanted)
 }
+
+func (l *Link) isWanted() bool { return l.life.Err() == nil && !l.isAvoided() }

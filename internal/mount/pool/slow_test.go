@@ -1,8 +1,10 @@
 package pool
 
 import (
+	"hash/maphash"
 	"io"
 	"log/slog"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,9 +15,10 @@ import (
 // withLinks gives a test a pool whose links are never connected, in virtual time.
 func withLinks(t *testing.T, count int, test func(*testing.T, []*Link)) {
 	synctest.Test(t, func(t *testing.T) {
-		p := &Pool{options: Options{Logger: slog.New(slog.DiscardHandler)}}
-		for range count {
-			p.links = append(p.links, &Link{pool: p, life: t.Context()})
+		p := &Pool{options: Options{Logger: slog.New(slog.DiscardHandler)}, salt: maphash.MakeSeed()}
+		p.dealLanes(nil)
+		for i := range count {
+			p.links = append(p.links, newLink(t.Context(), p, strconv.Itoa(i)))
 		}
 		test(t, p.links)
 	})
@@ -75,16 +78,13 @@ func TestAnAppendThatWaitsForItsTurnMakesNoFrontendSlow(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		links[0].noteAnswerTo(&nfsclient.Call{Payload: new(io.SectionReader), IsAppend: true}, began)
 		wantAvoided(t, links, 0)
-		links[0].noteAnswerTo(&nfsclient.Call{Payload: new(io.SectionReader)}, began)
+		links[0].noteAnswerTo(&nfsclient.Call{Payload: io.NewSectionReader(nil, 0, bulkWrite)}, began)
 		wantAvoided(t, links, 1)
 	})
 }
 
 func TestOnlyPartsOfAppendsStayWithAFrontendThatIsAvoided(t *testing.T) {
 	withLinks(t, 3, func(t *testing.T, links []*Link) {
-		for i, l := range links {
-			l.address = string(rune('a' + i))
-		}
 		pick := func(isPart bool) *Link {
 			link, err := links[0].pool.PickForAppend(t.Context(), nfsclient.Handle("log"), isPart)
 			if err != nil {
@@ -104,18 +104,5 @@ func TestOnlyPartsOfAppendsStayWithAFrontendThatIsAvoided(t *testing.T) {
 		if pick(false) == first {
 			t.Error("a small append has stayed")
 		}
-	})
-}
-
-func TestAMountHeedsAdviceToLeaveUnlessAllGiveIt(t *testing.T) {
-	withLinks(t, 2, func(t *testing.T, links []*Link) {
-		advice := &nfsclient.Call{Payload: new(io.SectionReader), IsAdvisedToLeave: true}
-		links[0].noteAnswerTo(advice, time.Now())
-		wantAvoided(t, links, 1)
-		time.Sleep(heedFor / 2)
-		links[1].noteAnswerTo(advice, time.Now())
-		wantAvoided(t, links, 0)
-		time.Sleep(heedFor / 2)
-		wantAvoided(t, []*Link{links[1], links[0]}, 1)
 	})
 }

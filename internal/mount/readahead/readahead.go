@@ -23,8 +23,8 @@ const (
 	maxWindow = 32 << 20
 	// maxStrides bounds the reads that are fetched ahead of a stream with a stride.
 	maxStrides = 32
-	// maxStreams is how many runs of reads one open file keeps track of.
-	maxStreams = 8
+	// maxStreams is how many runs of reads one open file keeps track of. Each thread that shares it may have one.
+	maxStreams = 64
 	// maxSlack is how far from a stream's end a read may fall and still continue it.
 	// The kernel sends the reads for a mapped file several at a time, in no order.
 	maxSlack = 8 << 20
@@ -61,6 +61,8 @@ type stream struct {
 	covered int64    // bytes that its reads have asked for
 	fetched int64    // where the next piece would start
 	pieces  []*piece // in order of offset
+	// hasMetEnd says that one of its pieces has ended where the file then did.
+	hasMetEnd bool
 	// If stride is not 0, each read has readSize bytes, and starts stride after the last.
 	stride, readSize int64
 }
@@ -255,6 +257,11 @@ func (r *Reader) fetchAhead(s *stream, window, size int64) {
 	for s.fetched < size && s.fetched+pieceSize <= s.end+window {
 		boundary := s.fetched - s.fetched%memory.MaxBuffer + memory.MaxBuffer
 		end := min(s.fetched+pieceSize, boundary, size)
+		// A file that keeps growing would cost a fetch for each append.
+		if end == size && s.hasMetEnd && s.fetched > s.end+pieceSize {
+			return
+		}
+		s.hasMetEnd = s.hasMetEnd || end == size
 		if !r.startPiece(s, s.fetched, end) {
 			return
 		}

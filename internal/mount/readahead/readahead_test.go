@@ -123,3 +123,17 @@ func TestRandomSamplesFetchNothingMore(t *testing.T) {
 		}
 	})
 }
+
+func TestManyThreadsOfOneDescriptorAreEachReadAheadOf(t *testing.T) {
+	run(t, 256<<20, func(s *scene) {
+		const threads, length, size = 24, 2 << 20, 32 << 10
+		for offset := int64(0); offset < length; offset += size {
+			for thread := range int64(threads) {
+				s.read(thread*(thread+32)*(512<<10)+offset, size)
+			}
+		}
+		if reads := int64(threads * length / size); s.fetches.Load() > reads/3 {
+			s.Errorf("%d reads took %d fetches", reads, s.fetches.Load())
+		}
+	})
+}

@@ -1,7 +1,10 @@
 package writebehind
 
 import (
+	"cmp"
+	"errors"
 	"slices"
+	"time"
 
 	"shoal/internal/mount/pool"
 	"shoal/internal/nfsclient"
@@ -49,10 +52,10 @@ func (f *File) sendWaiting() {
 			}
 			continue
 		}
-		earlier := blockEndingAt(f.blocks[:i], b.offset)
+		earlier := cmp.Or(blockEndingAt(f.blocks[:i], b.offset), f.latecomerBelow(b, f.blocks[i+1:]))
 		isStream := earlier != nil && earlier.isWhole() && b.isWhole()
 		switch {
-		case earlier == nil && slices.ContainsFunc(f.blocks[:i], b.liesBeyond):
+		case earlier == nil && slices.ContainsFunc(f.blocks[:i], b.waitsBeyond):
 			f.hurried = true
 		case earlier == nil || (isStream && earlier.end() <= f.knownSize):
 			f.startSending(b, nil)
@@ -60,7 +63,7 @@ func (f *File) sendWaiting() {
 			b.isEarly = true
 			f.startSending(b, earlier.sentOn)
 		case isStream && earlier.link == nil: // It has yet to be answered.
-		case isStream && earlier.link.TakesNewCalls():
+		case isStream && earlier.link.WritePace() != pool.Behind:
 			f.startSending(b, earlier.link)
 		default:
 			f.hurried = true
@@ -70,8 +73,11 @@ func (f *File) sendWaiting() {
 
 func (f *File) mayGoEarly(earlier, b *block) bool {
 	areUnstable := earlier.how == nfsclient.Unstable && b.how == nfsclient.Unstable
-	isOnItsWay := earlier.sentOn != nil && earlier.sentOn.TakesNewCalls()
-	return f.isStreaming && f.sending < maxSending && areUnstable && isOnItsWay
+	if !f.isStreaming || f.sending >= maxSending || !areUnstable || earlier.sentOn == nil {
+		return false
+	}
+	// Blocks that queue gain nothing by going early, and the file could not leave before they were answered.
+	return earlier.sentOn.WritePace() == pool.Prompt
 }
 
 // noteInSocket is for a copy that no later one can overtake on its link.
@@ -89,9 +95,22 @@ func (b *block) liesBeyond(earlier *block) bool {
 	return earlier.extends && b.mayMakeHole() && b.offset >= earlier.end()
 }
 
+func (b *block) waitsBeyond(earlier *block) bool { return !earlier.isFilling && b.liesBeyond(earlier) }
+
+// latecomerBelow returns the one of the later blocks that b continues as a stream, or nil. Threads that share a file
+// fill it only roughly in order. Without this, each block that came too soon would wait for a COMMIT of all below it.
+func (f *File) latecomerBelow(b *block, later []*block) *block {
+	isOfStream := func(b *block) bool { return b.kind == plain && !b.isAppend && b.isWhole() }
+	if below := blockEndingAt(later, b.offset); below != nil && isOfStream(below) && isOfStream(b) {
+		return below
+	}
+	return nil
+}
+
+// blockEndingAt passes over those that are being filled.
 func blockEndingAt(blocks []*block, offset int64) *block {
 	for _, b := range slices.Backward(blocks) {
-		if b.end() == offset {
+		if b.end() == offset && !b.isFilling {
 			return b
 		}
 	}
@@ -133,7 +152,14 @@ func (f *File) startSending(b *block, only *pool.Link) {
 		f.sending--
 		b.sentOn = nil
 		f.isStreaming = err == nil && result.Committed == nfsclient.Unstable
+		if f.isLate {
+			f.noteProgress()
+		}
+		f.isLate = err == nil && link.WritePace() != pool.Prompt
 		switch {
+		case errors.Is(err, pool.ErrOverdue):
+			// An unstable copy that lost its race with the first would be dropped, and all that had followed it too.
+			f.enqueue(b, nfsclient.FileSync)
 		case mustResend(err):
 			f.enqueue(b, how)
 		case err != nil || b.kind == mappedPages || result.Committed == nfsclient.FileSync:
@@ -143,6 +169,7 @@ func (f *File) startSending(b *block, only *pool.Link) {
 		default:
 			b.link = link
 			b.verifier = result.Verifier
+			b.answeredAt = time.Now()
 			f.unstable = append(f.unstable, b)
 			f.sendWaiting()
 		}

@@ -2,6 +2,7 @@ package writebehind
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -13,7 +14,10 @@ import (
 
 // newStream returns once a front-end has taken the first block as unstable.
 func newStream(t *testing.T, frontends int) (*scene, *pooltest.Frontend) {
-	s := newScene(t, frontends)
+	t.Parallel()
+	cluster := pooltest.New(t, frontends)
+	cluster.IgnoresSilence = true
+	s := newSceneIn(t, cluster)
 	s.write(0, memory.MaxBuffer+1) // The last byte keeps the file from running out of blocks.
 	s.mu.Lock()
 	s.timer.Stop()
@@ -47,6 +51,37 @@ func TestNoEarlyBlockOvertakesOneThatIsToldToTryAgain(t *testing.T) {
 	s.cluster.DeferWriteAt(memory.MaxBuffer)
 	s.write(len(s.model), (maxSending+1)*memory.MaxBuffer)
 	s.flushAndFindNoHole()
+}
+
+func TestRunsThatAreWrittenInTurnAreGathered(t *testing.T) {
+	const runs, length, piece = 3, 4 * memory.MaxBuffer, 32 << 10
+	s := newScene(t, 1)
+	for offset := 0; offset < length; offset += piece {
+		for run := range runs {
+			s.write(run*length+offset, piece)
+		}
+	}
+	s.flushAndCompare()
+	// On a busy machine, some blocks are sent because they are slow to fill.
+	if calls, pieces := len(s.cluster.Writes()), runs*length/piece; calls > pieces/4 {
+		t.Errorf("%d pieces took %d WRITEs", pieces, calls)
+	}
+}
+
+func TestRunsThatMeetAndOverlapLandInOrder(t *testing.T) {
+	s := newScene(t, 2)
+	random := rand.New(s.random)
+	var ends [2 * maxFilling]int
+	for range 1000 {
+		end := &ends[random.IntN(1+random.IntN(len(ends)))]
+		if *end == 0 || random.IntN(20) == 0 {
+			*end = random.IntN(3 * memory.MaxBuffer)
+		}
+		size := 1 + random.IntN(8<<10)
+		s.write(*end, size)
+		*end += size
+	}
+	s.flushAndCompare()
 }
 
 func TestAnAwaitedWriteAcrossTheEndOfAMiBTakesOneCall(t *testing.T) {
@@ -103,4 +138,55 @@ func TestNoBlockLandsBeyondOneThatWasRefused(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBlocksThatComeOutOfOrderAreSentAsOneStream(t *testing.T) {
+	t.Parallel()
+	cluster := pooltest.New(t, 1)
+	s, frontend := newSceneIn(t, cluster), cluster.Frontends()[0]
+	s.turn <- struct{}{} // so that the blocks can be made under one lock
+	s.mu.Lock()
+	s.model = make([]byte, 6*memory.MaxBuffer)
+	s.random.Read(s.model)
+	for _, mib := range []int{0, 2, 1, 5, 4, 3} {
+		offset := mib * memory.MaxBuffer
+		if err := s.add(t.Context(), input{cred: &s.cred, offset: int64(offset), data: s.model[offset:][:memory.MaxBuffer]}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.timer.Stop()
+	s.endTurn()
+	s.flushAndFindNoHole()
+	if commits := frontend.Commits(); commits > 2 { // A busy machine may bring one about by the blocks' age.
+		t.Errorf("they took %d COMMITs", commits)
+	}
+}
+
+func TestBlocksThatWereLostWithTheirFrontendGoAgainAsAStream(t *testing.T) {
+	s, frontend := newStream(t, 2)
+	frontend.Kill()
+	s.write(len(s.model), 2*memory.MaxBuffer-1)
+	s.flushAndFindNoHole()
+	first := s.cluster.Writes()[0]
+	if again := s.cluster.Writes()[1]; again.XID != first.XID || again.IsStable {
+		t.Errorf("%+v was followed by %+v", first, again)
+	}
+}
+
+func TestAWriterIsHeldBackWhileItsBlocksOnlyQueue(t *testing.T) {
+	t.Parallel()
+	cluster := pooltest.New(t, 1)
+	s, frontend := newSceneIn(t, cluster), cluster.Frontends()[0]
+	s.Budget = memory.NewBudget(maxBlocks * memory.MaxBuffer)
+	frontend.Delay(600 * time.Millisecond)
+	s.write(0, 2*memory.MaxBuffer)
+	pooltest.Await(t, "the second block follows a late answer", func() bool { return len(cluster.Writes()) >= 2 })
+	for range maxUnsent + 2 {
+		s.write(len(s.model), memory.MaxBuffer)
+	}
+	if sent := len(cluster.Writes()); sent < 3 {
+		t.Errorf("the writer has got %d blocks ahead", maxUnsent+4-sent)
+	}
+	frontend.Delay(0)
+	s.flushAndFindNoHole()
 }

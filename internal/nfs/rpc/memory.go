@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"context"
+
 	"shoal/internal/bufpool"
 	"shoal/internal/flow"
 )
@@ -29,11 +31,13 @@ const (
 // share the buffer, and payloads are used where they lie in it.
 type slot struct {
 	Call
-	conn   *conn
-	buffer []byte
-	seated bool // in its connection's seat, and so not charged to the budget
-	share  flow.Share
+	conn    *conn
+	buffer  []byte
+	seated  bool // in its connection's seat, and so not charged to the budget
+	share   flow.Share
+	account flow.Account
 
+	isOwed       bool // see conn.take
 	afterSilence bool // see conn.date
 }
 
@@ -65,7 +69,7 @@ func shareFor(requestRoom, replyRoom int) flow.Share {
 // admit waits until the connection and the budget can afford a call.
 // One small call at a time takes the connection's seat, and so gets by even when
 // transfers have used up the budget. A stranger's call always takes the seat.
-func (c *conn) admit(requestRoom, replyRoom int) (_ *slot, err error) {
+func (c *conn) admit(ctx context.Context, account flow.Account, requestRoom, replyRoom int) (_ *slot, err error) {
 	size := freeSlots.Size(requestRoom + replyRoom)
 	share := shareFor(requestRoom, replyRoom)
 	if share != flow.Short {
@@ -76,12 +80,12 @@ func (c *conn) admit(requestRoom, replyRoom int) (_ *slot, err error) {
 			}
 		}()
 	}
-	if err := c.window.Acquire(c.reading, connCost(size)); err != nil {
+	if err := c.window.Acquire(ctx, connCost(size)); err != nil {
 		return nil, err
 	}
 	seated := (size == bufferSizes[0] || c.stranger) && c.seatTaken.CompareAndSwap(false, true)
 	if !seated {
-		if err := c.memory.Acquire(c.reading, share, cost(size)); err != nil {
+		if err := account.Acquire(ctx, share, cost(size)); err != nil {
 			c.window.Release(connCost(size))
 			return nil, err
 		}
@@ -89,7 +93,7 @@ func (c *conn) admit(requestRoom, replyRoom int) (_ *slot, err error) {
 	s := freeSlots.Get(size)
 	s.conn = c
 	s.seated = seated
-	s.share = share
+	s.share, s.account = share, account
 	return s, nil
 }
 
@@ -99,11 +103,12 @@ func (c *conn) release(s *slot) {
 	if s.seated {
 		c.seatTaken.Store(false)
 	} else {
-		c.memory.Release(s.share, cost(size))
+		s.account.Release(s.share, cost(size))
 	}
 	if s.share != flow.Short {
 		c.shed.End()
 	}
+	c.settle(s)
 	s.conn, s.Reply, s.Ticket = nil, nil, nil
 	freeSlots.Put(size, s)
 	c.window.Release(connCost(size))

@@ -62,7 +62,7 @@ func (s *Server) ServeConn(ctx context.Context, socket net.Conn) (isHeard bool) 
 		defer s.leave(c)
 		c.serve()
 	}
-	return c.isHeard && !s.isDraining() && !c.isShed.Load()
+	return c.isHeard && !s.isDraining() && !c.isShed()
 }
 
 func (s *Server) isDraining() bool {

@@ -32,6 +32,7 @@ const (
 	procWait    = 3 // returns when the gate opens
 	procUnknown = 4 // fails with no sure answer
 	procPanic   = 5
+	procLinger  = 6 // returns when the second gate opens, even if it is cancelled
 )
 
 // smallBudget admits one large call of each kind at a time.
@@ -39,16 +40,16 @@ const smallBudget = 12 << 20
 
 type fixture struct {
 	*Server
-	ctx    context.Context
-	end    context.CancelFunc
-	gate   chan struct{}
-	served atomic.Int64
+	ctx              context.Context
+	end              context.CancelFunc
+	gate, secondGate chan struct{}
+	served           atomic.Int64
 	// refusing makes every call that is read from now on show no rights.
 	refusing atomic.Bool
 }
 
 func newFixture(t testing.TB, budget int64) *fixture {
-	f := &fixture{gate: make(chan struct{})}
+	f := &fixture{gate: make(chan struct{}), secondGate: make(chan struct{})}
 	f.ctx, f.end = context.WithCancel(t.Context())
 	f.Server = NewServer(slog.New(slog.DiscardHandler), flow.NewBudget(budget),
 		Program{Number: testProgram, Version: testVersion, Serve: f.serve, Payload: payload, ShowsRights: f.showsRights})
@@ -61,7 +62,7 @@ func (f *fixture) showsRights(context.Context, netip.AddrPort, xdr.Decoder) bool
 }
 
 func payload(procedure uint32, args xdr.Decoder) int {
-	if procedure == procEcho || procedure == procFetch {
+	if procedure == procEcho || procedure == procFetch || procedure == procLinger {
 		return int(args.UpTo(MaxPayload))
 	}
 	return 0
@@ -80,6 +81,8 @@ func (f *fixture) serve(ctx context.Context, c *Call) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+	case procLinger:
+		<-f.secondGate
 	case procPanic:
 		panic("a bug")
 	case procUnknown:

@@ -1,26 +1,32 @@
 package rpc
 
 import (
-	"encoding/binary"
+	"cmp"
+	"context"
+	"errors"
 	"time"
 
+	"shoal/internal/flow"
 	"shoal/internal/pace"
 	"shoal/internal/shed"
 )
 
-// A connection that is shed reads no more, not even the rest of a call. It answers every call that it has read, and
-// then closes. So what its client sends again elsewhere has never been served, and nothing is left here to land later.
+// A connection that is shed takes no more large calls: it reads past them, so that the small ones behind need not wait.
+// It drops the large reads that it has not begun to answer, since those change nothing. Once its other large calls have
+// been answered it reads no more, answers the small ones, and closes.
+// So a change that its client sends again elsewhere has never been served, and nothing is left here to land later.
 // No time limit cuts that short, however slowly the client reads: libnfs never recovers from a break in mid-reply.
 //
-// A native mount has connections to all the front-ends, and takes a close for a failure. It is only advised to leave.
+// A native mount has connections to all the front-ends, and chooses among them itself. It would take a close for a failure.
 
 const (
 	// moveLimit is how long a connection waits for its address to move.
 	moveLimit = 5 * time.Second
-
-	// verifierLeave is the flavour of the verifier in a reply that bears that advice. Earlier mounts ignore it.
-	verifierLeave = 0x53484731 // "SHG1"
+	// maxSkipped bounds the large calls that a client sends in vain.
+	maxSkipped = connBytes / MaxPayload
 )
+
+var errSkipped = errors.New("the call is left for another front-end")
 
 // ShedIf lets a connection be closed to shed it, if all its calls' credentials satisfy mayClose.
 // It must be called before any connection is served.
@@ -30,18 +36,15 @@ func (s *Server) ShedIf(mayClose func(*Credential) bool, isBehindBalancer bool) 
 
 // noteCaller is shown the head of each call.
 func (c *conn) noteCaller(h *Header, credential *Credential) {
-	c.isMount = c.isMount || credential.Mount != 0 || h.verifierFlavour == verifierDates
-	c.mustStay = c.mustStay || c.server.mayClose == nil || !c.server.mayClose(credential)
+	isMount := credential.Mount != 0 || h.verifierFlavour == verifierDates
+	c.mustStay = c.mustStay || isMount || c.server.mayClose == nil || !c.server.mayClose(credential)
 }
 
 // beginTransfer is for each large call.
 func (c *conn) beginTransfer() {
-	switch {
-	case c.isMount:
-		c.shed.Begin(adviceExit{c})
-	case c.mustStay:
+	if c.mustStay {
 		c.shed.Begin(nil)
-	default:
+	} else {
 		c.shed.Begin(closingExit{c})
 	}
 }
@@ -58,28 +61,88 @@ func (e closingExit) Way() shed.Way {
 }
 
 func (e closingExit) Leave() {
-	e.isShed.Store(true)
-	e.stopReading()
+	e.stopKeeping()
+	e.stopIfDrained()
 }
 
-// awaitMove comes before the close. With no balancer, that would only bring the client back with new calls.
-// The move of its address ends the connection.
-func (c *conn) awaitMove() {
-	if c.isShed.Load() && !c.server.isBehindBalancer {
-		pace.Sleep(c.ctx, moveLimit)
+func (c *conn) prepareToBeShed() {
+	keeping, stopKeeping := context.WithCancelCause(c.ctx)
+	admitting, stopAdmitting := context.WithCancel(c.reading)
+	c.keeping, c.admitting = keeping, admitting
+	c.stopKeeping = func() {
+		stopKeeping(errSkipped)
+		stopAdmitting()
 	}
 }
 
-type adviceExit struct{ *conn }
+func (c *conn) isShed() bool { return c.keeping.Err() != nil && context.Cause(c.keeping) == errSkipped }
 
-func (e adviceExit) Cost() int64   { return 0 }
-func (e adviceExit) Way() shed.Way { return shed.Chooses }
-func (e adviceExit) Leave()        { e.owesAdvice.Store(true) }
+func (c *conn) stopIfDrained() {
+	if c.isShed() && c.largeCalls.Load() == 0 {
+		c.stopReading()
+	}
+}
 
-// advise changes the flavour of a finished reply's verifier, if advice is owed. That reply then tells no time.
-func (c *conn) advise(call *Call) {
-	const statusAt, flavourAt = markSize + 8, markSize + 12
-	if c.owesAdvice.Load() && binary.BigEndian.Uint32(call.Reply[statusAt:]) == accepted && c.owesAdvice.Swap(false) {
-		binary.BigEndian.PutUint32(call.Reply[flavourAt:], verifierLeave)
+// skip reads past the rest of a large call.
+func (c *conn) skip(record *recordReader) error {
+	if record.left >= largeRequest || !record.last {
+		c.skipped++
+	}
+	if c.skipped > maxSkipped {
+		c.stopReading()
+		return c.reading.Err()
+	}
+	return cmp.Or(record.discard(), errSkipped)
+}
+
+// take reports whether a call that has been read is to be served.
+// It counts the call first, so that the connection cannot be found drained in between.
+func (c *conn) take(s *slot) bool {
+	if s.isOwed = s.share != flow.LargeReplies; s.isOwed {
+		c.owed.Add(1)
+	}
+	if s.share == flow.LargeCalls {
+		c.largeCalls.Add(1)
+	}
+	return s.share == flow.Short || !c.isShed()
+}
+
+// settle undoes take, if that was called.
+func (c *conn) settle(s *slot) {
+	if !s.isOwed {
+		return
+	}
+	s.isOwed = false
+	if s.share == flow.LargeCalls {
+		c.largeCalls.Add(-1)
+		c.stopIfDrained()
+	}
+	c.owed.Done()
+}
+
+// contextOf returns that in which a call is served.
+func (c *conn) contextOf(s *slot) context.Context {
+	if s.share == flow.LargeReplies {
+		return c.keeping
+	}
+	return c.ctx
+}
+
+// drops reports whether a call is to get no answer.
+func (c *conn) drops(s *slot) bool { return s.share == flow.LargeReplies && c.isShed() }
+
+// closeAheadOfReads lets the client go as soon as it has had all its answers. A read that has been
+// dropped may take seconds to end, since it waits for the bytes that it has asked the enclosures for.
+//
+// With no balancer, a close would only bring the client back with new calls. The move of its address ends the connection.
+func (c *conn) closeAheadOfReads() {
+	c.owed.Wait()
+	if !c.server.isBehindBalancer {
+		pace.Sleep(c.ctx, moveLimit)
+	}
+	c.writing.Lock() // A large reply may have begun before the connection was shed.
+	defer c.writing.Unlock()
+	if half, ok := c.socket.(interface{ CloseWrite() error }); ok {
+		half.CloseWrite() // If that fails, so does linger's.
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"shoal/internal/flow"
-	"shoal/internal/nfsclient"
 	"shoal/internal/shed"
 	"shoal/internal/shed/shedtest"
 )
@@ -47,7 +46,7 @@ func largeCall(xid uint32) []byte {
 	return record(append(message(xid, procWait), make([]byte, largeRequest)...))
 }
 
-func TestAConnectionThatIsShedAnswersWhatItHasReadAndServesNothingElse(t *testing.T) {
+func TestAConnectionThatIsShedAnswersWhatItHasTakenAndSmallCallsMeanwhile(t *testing.T) {
 	f, staying := newFixture(t, 4*smallBudget), newFixture(t, 4*smallBudget)
 	f.ShedIf(func(*Credential) bool { return true }, true)
 	staying.ShedIf(func(*Credential) bool { return false }, true)
@@ -55,11 +54,15 @@ func TestAConnectionThatIsShedAnswersWhatItHasReadAndServesNothingElse(t *testin
 	c, conn := startLargeCalls(t, f, &shedder)
 	_, stayingConn := startLargeCalls(t, staying, &shedder)
 	shedtest.ShedAll(t, &shedder)
-	<-f.connections()[0].reading.Done()
+	<-f.connections()[0].keeping.Done()
 
 	// The calls outlast the limit of an ordinary close, and the client goes on sending meanwhile.
 	c.Write(largeCall(3)[largeRequest/2:])
-	c.Write(record(echo(4, nil)))
+	c.Write(largeCall(4))
+	c.Write(record(echo(5, nil)))
+	if reply := c.receive(); reply == nil || binary.BigEndian.Uint32(reply) != 5 {
+		t.Errorf("a small call behind the large ones got %x", reply)
+	}
 	time.Sleep(reconnectLimit + lingerLimit/2)
 	close(f.gate)
 	close(staying.gate)
@@ -68,9 +71,8 @@ func TestAConnectionThatIsShedAnswersWhatItHasReadAndServesNothingElse(t *testin
 		xids = append(xids, binary.BigEndian.Uint32(reply))
 	}
 	slices.Sort(xids)
-	// The rest of the third may have come before the reader was interrupted.
-	served := int(f.served.Load())
-	if _, err := c.in.ReadByte(); served > 3 || !slices.Equal(xids, []uint32{1, 2, 3}[:served]) || err != io.EOF {
+	served := f.served.Load()
+	if _, err := c.in.ReadByte(); served != 3 || !slices.Equal(xids, []uint32{1, 2}) || err != io.EOF {
 		t.Errorf("%d calls were served, %v were answered, and then came %v", served, xids, err)
 	}
 	if !conn.Shed.IsLeaving() || stayingConn.Shed.IsLeaving() {
@@ -78,30 +80,66 @@ func TestAConnectionThatIsShedAnswersWhatItHasReadAndServesNothingElse(t *testin
 	}
 }
 
-func TestANativeMountIsOnlyAdvisedToLeave(t *testing.T) {
+func TestAConnectionThatIsShedWaitsForNoLargeRead(t *testing.T) {
 	f := newFixture(t, 4*smallBudget)
 	f.ShedIf(func(*Credential) bool { return true }, true)
 	var shedder shed.Shedder
 	l := listenToShed(t, &shedder)
-	mount, err := nfsclient.DialConn(t.Context(), l.Addr().String(), time.Minute)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer mount.Close()
+	c := dial(t, l)
+	c.SetDeadline(time.Now().Add(time.Minute))
 	conn, _ := l.Accept()
 	go f.ServeConn(f.ctx, conn)
-	shedtest.ShedAll(t, &shedder)
-	go func() {
-		for len(f.connections()) == 0 || !f.connections()[0].owesAdvice.Load() {
-			time.Sleep(time.Millisecond)
-		}
-		close(f.gate)
-	}()
-
-	dated := words(1, typeCall, rpcVersion, testProgram, testVersion, procWait, authNone, 0, verifierDates, 0)
-	for i, call := range []*nfsclient.Call{{XID: 1, Message: append(dated, make([]byte, largeRequest)...)}, {XID: 2, Message: echo(2, nil)}} {
-		if err := mount.RoundTrip(t.Context(), call); err != nil || call.IsAdvisedToLeave != (i == 0) {
-			t.Errorf("call %d got %v, and advice: %t", call.XID, err, call.IsAdvisedToLeave)
-		}
+	defer close(f.secondGate)
+	c.Write(record(message(1, procLinger, MaxPayload)))
+	c.Write(record(message(2, procWait, 0)))
+	for f.served.Load() < 2 {
+		time.Sleep(time.Millisecond)
 	}
+	shedtest.ShedAll(t, &shedder)
+	<-f.connections()[0].reading.Done()
+	close(f.gate)
+	if first, second := c.receive(), c.receive(); first == nil || binary.BigEndian.Uint32(first) != 2 || second != nil {
+		t.Errorf("the replies were %x and %x, want only that of the small call", first, second)
+	}
+}
+
+func TestAConnectionThatIsShedTakesOnlySoManyCallsInVain(t *testing.T) {
+	f := newFixture(t, 4*smallBudget)
+	f.ShedIf(func(*Credential) bool { return true }, true)
+	var shedder shed.Shedder
+	c, _ := startLargeCalls(t, f, &shedder)
+	shedtest.ShedAll(t, &shedder)
+	<-f.connections()[0].keeping.Done()
+	c.Write(largeCall(3)[largeRequest/2:])
+	go func() {
+		for xid := range uint32(maxSkipped + 1) {
+			c.Write(largeCall(4 + xid))
+		}
+	}()
+	<-f.connections()[0].reading.Done()
+	close(f.gate)
+}
+
+func TestANativeMountIsNeverShed(t *testing.T) {
+	f := newFixture(t, 4*smallBudget)
+	f.ShedIf(func(*Credential) bool { return true }, true)
+	var shedder shed.Shedder
+	l := listenToShed(t, &shedder)
+	mount := dial(t, l)
+	mountsConn, _ := l.Accept()
+	go f.ServeConn(f.ctx, mountsConn)
+	dated := words(1, typeCall, rpcVersion, testProgram, testVersion, procWait, authNone, 0, verifierDates, 0)
+	mount.Write(record(append(dated, make([]byte, largeRequest)...)))
+	for f.served.Load() == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	_, other := startLargeCalls(t, f, &shedder)
+	shedtest.ShedAll(t, &shedder)
+	for !other.Shed.IsLeaving() {
+		time.Sleep(time.Millisecond)
+	}
+	if mountsConn.(*flow.Conn).Shed.IsLeaving() {
+		t.Error("it was")
+	}
+	close(f.gate)
 }

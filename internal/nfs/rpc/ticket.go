@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"context"
+
 	"shoal/internal/fair"
 	"shoal/internal/flow"
 	"shoal/internal/nfs/xdr"
@@ -33,12 +35,12 @@ func (c *conn) queue(head []byte) *fair.Ticket {
 //
 // A call with bulk waits for its turn here, so that a job which is held back does not hold the
 // others' memory. A small one waits later, on its worker, and so the calls behind it can be read and dated.
-func (c *conn) admitInTurn(ticket *fair.Ticket, requestRoom, replyRoom int) (s *slot, err error) {
+func (c *conn) admitInTurn(ctx context.Context, ticket *fair.Ticket, requestRoom, replyRoom int) (s *slot, err error) {
 	if requestRoom+replyRoom > flow.StackCost {
-		err = ticket.Wait(c.reading)
+		err = ticket.Wait(ctx)
 	}
 	if err == nil {
-		s, err = c.admit(requestRoom, replyRoom)
+		s, err = c.admit(ctx, c.memory.Under(ticket.Limit(0)), requestRoom, replyRoom)
 	}
 	if err != nil {
 		ticket.Cancel()

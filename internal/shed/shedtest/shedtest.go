@@ -4,21 +4,22 @@ package shedtest
 import (
 	"context"
 	"net/netip"
+	"slices"
 	"sync"
 	"testing"
 
 	"shoal/internal/shed"
 )
 
-// ShedAll runs a shedder among many idle fellows, until the test ends. It keeps two busy connections, so
-// ShedAll gives it two that cannot move, and all those that can are asked to leave.
+// ShedAll runs a shedder among fellows that are far quicker, until the test ends. It gets a crowd of busy connections
+// that cannot move, so all those that can are asked to leave.
 func ShedAll(t testing.TB, s *shed.Shedder) {
-	for range 2 {
+	for range 50 {
 		s.Open(noAddress, noAddress).Begin(nil)
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	running.Go(func() { s.Run(ctx, idleFellows{}) })
+	running.Go(func() { s.Run(ctx, quickFellows{}) })
 	t.Cleanup(func() {
 		stop()
 		running.Wait()
@@ -27,7 +28,9 @@ func ShedAll(t testing.TB, s *shed.Shedder) {
 
 var noAddress netip.Addr
 
-type idleFellows struct{}
+type quickFellows struct{}
 
-func (idleFellows) Tell(shed.Load)         {}
-func (idleFellows) Reports() []shed.Report { return make([]shed.Report, 100) }
+func (quickFellows) Tell(shed.Load) {}
+func (quickFellows) Reports() []shed.Report {
+	return slices.Repeat([]shed.Report{{Load: shed.Load{Busy: 100, Rate: 9 << 30}}}, 100)
+}
