@@ -71,6 +71,8 @@ func newRootCommand() *cobra.Command {
 		newSnapshotCommand(),
 		newCloneCommand(),
 		newJobsCommand(),
+		newReplicateCommand(),
+		newRestoreCommand(),
 		newAddressCommand(),
 		newLocksCommand(),
 		newGrowCommand(),

@@ -250,27 +250,31 @@ func (top projectTop) report(s fs.Snapshot) snapshotReport {
 // withProject is withStack for a command on a project's snapshots. It says what to do about a failure.
 func (t *target) withProject(cmd *cobra.Command, as role, arg string, do func(context.Context, *fs.FS, projectTop) error) error {
 	return t.withPath(cmd, as, arg, func(ctx context.Context, s *frontend.Stack, top string) error {
-		found, err := s.FS.Find(ctx, fs.Caller{}, top)
-		if err == nil && found.Project != found.Ino {
-			err = fs.ErrNotProjectTop
-		}
-		if err == nil {
-			err = do(ctx, s.FS, projectTop{top, found.Ino})
-		}
-		switch {
-		case err == nil:
-			return nil
-		case errors.Is(err, fs.ErrNotProjectTop):
-			err = fmt.Errorf("%w; name one that 'shoal project list' shows, or make it one with 'shoal project add'", err)
-		case errors.Is(err, fs.ErrProjectNotReady):
-			err = fmt.Errorf("%w; wait until 'shoal project list' shows it as ok", err)
-		case errors.Is(err, fs.ErrSnapshotUnsettled):
-			err = fmt.Errorf("%w; a front-end undoes a killed command within about 10 s, so try again then", err)
-		case errors.Is(err, fs.ErrNoSnapshot), errors.Is(err, fs.ErrSnapshotExists), errors.Is(err, fs.ErrTooManySnapshots):
-			err = fmt.Errorf("%w; see 'shoal snapshot list'", err)
-		}
-		return explainPath(top, err)
+		return inProject(ctx, s.FS, top, do)
 	})
+}
+
+func inProject(ctx context.Context, files *fs.FS, top string, do func(context.Context, *fs.FS, projectTop) error) error {
+	found, err := files.Find(ctx, fs.Caller{}, top)
+	if err == nil && found.Project != found.Ino {
+		err = fs.ErrNotProjectTop
+	}
+	if err == nil {
+		err = do(ctx, files, projectTop{top, found.Ino})
+	}
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, fs.ErrNotProjectTop):
+		err = fmt.Errorf("%w; name one that 'shoal project list' shows, or make it one with 'shoal project add'", err)
+	case errors.Is(err, fs.ErrProjectNotReady):
+		err = fmt.Errorf("%w; wait until 'shoal project list' shows it as ok", err)
+	case errors.Is(err, fs.ErrSnapshotUnsettled):
+		err = fmt.Errorf("%w; a front-end undoes a killed command within about 10 s, so try again then", err)
+	case errors.Is(err, fs.ErrNoSnapshot), errors.Is(err, fs.ErrSnapshotExists), errors.Is(err, fs.ErrTooManySnapshots):
+		err = fmt.Errorf("%w; see 'shoal snapshot list'", err)
+	}
+	return explainPath(top, err)
 }
 
 // findFiles finds a file or a tree, which may be in a snapshot.

@@ -127,10 +127,11 @@ func (k *Key) validate() error {
 // covers the id too, so that it cannot be moved to another record.
 const recordVersion = 2
 
-func newSealer(clusterKey []byte) cipher.AEAD {
+// NewSealer returns a cipher for secrets that are kept in the tree. Each purpose has a key of its own.
+func NewSealer(clusterKey []byte, purpose string) cipher.AEAD {
 	// None of these steps can fail with a key of this length.
 	const keyLength = 32
-	key, err := hkdf.Key(sha256.New, clusterKey, nil, "shoal access key secrets", keyLength)
+	key, err := hkdf.Key(sha256.New, clusterKey, nil, purpose, keyLength)
 	if err != nil {
 		panic(err)
 	}

@@ -54,7 +54,9 @@ type leased struct {
 }
 
 // Open returns the keys that db holds. Their secrets are sealed under clusterKey.
-func Open(db *txn.DB, clusterKey []byte) *Keys { return &Keys{db: db, sealer: newSealer(clusterKey)} }
+func Open(db *txn.DB, clusterKey []byte) *Keys {
+	return &Keys{db: db, sealer: NewSealer(clusterKey, "shoal access key secrets")}
+}
 
 func recordKey(id string) []byte { return append([]byte{keyspace.AccessKeys}, id...) }
 

@@ -120,7 +120,7 @@ func TestUnknownKeysAreNotRemembered(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	sealer := newSealer(clusterKey)
+	sealer := NewSealer(clusterKey, "test")
 	record, _ := (&Key{ID: "seed", Secret: randomSecret(), Grants: map[string]Rights{"b": Read}}).encode(sealer)
 	f.Add(record)
 	f.Fuzz(func(_ *testing.T, record []byte) { decode(sealer, "seed", record) })

@@ -169,6 +169,7 @@ func (m *Monitor) readContents(ctx context.Context, epoch uint64) (*contents, er
 		driveBytes:  driveBytes,
 		addresses:   addresses,
 		projects:    readProjects(ctx, l.FS),
+		replicas:    readReplicas(ctx, l.DB),
 		health:      health,
 		segmentSize: data.SegmentSize,
 		data:        Space{data.Capacity - data.Free, data.Capacity},

@@ -55,6 +55,7 @@ const (
 	UpgradeUnfinished   Code = "UPGRADE_UNFINISHED"
 	ProjectCounting     Code = "PROJECT_COUNTING"
 	ProjectHoldsTooMuch Code = "PROJECT_HOLDS_TOO_MUCH"
+	ReplicaBehind       Code = "REPLICA_BEHIND"
 	SessionsLow         Code = "SESSIONS_LOW"
 )
 
@@ -95,6 +96,7 @@ var nextSteps = map[Code]string{
 	DriveDraining:       "'shoal drain' follows it to the end; with --cancel it keeps the drive.",
 	UpgradeUnfinished:   "Restart the other nodes with the new build, one at a time. Then run 'shoal upgrade'.",
 	ProjectCounting:     "Nothing: the front-ends finish the count if 'shoal project add' was interrupted.",
+	ReplicaBehind:       "See why with 'shoal replicate list'. The front-ends keep trying.",
 	ProjectHoldsTooMuch: "Let their writers go on with 'shoal trash empty', 'shoal snapshot delete' or 'shoal project add --held-limit'.",
 	SessionsLow:         "Stop whatever keeps restarting. Once they are gone nothing can join: read the runbook.",
 }

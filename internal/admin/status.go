@@ -34,6 +34,8 @@ type Status struct {
 	Buffer   *Space `json:"buffer"`
 	// Projects begins with those that hold the most deleted data.
 	Projects []ProjectReport `json:"projects,omitempty"`
+	// Replicas are those that have a schedule.
+	Replicas []ReplicaReport `json:"replicas,omitempty"`
 	Rebuild  *Rebuild        `json:"rebuild"` // nil if there is none
 	Traffic  Traffic         `json:"traffic"`
 	Delays   *Delays         `json:"delays"` // nil if no request is slow

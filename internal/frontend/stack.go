@@ -10,6 +10,7 @@ import (
 	"shoal/internal/fabric"
 	"shoal/internal/fs"
 	"shoal/internal/lock"
+	"shoal/internal/replica"
 	"shoal/internal/stripe"
 	"shoal/internal/txn"
 )
@@ -57,6 +58,11 @@ func Open(ctx context.Context, f fabric.Fabric, o cluster.Options, hintBytes int
 func (s *Stack) Close() {
 	s.FS.Close()
 	s.Session.Close()
+}
+
+// Replicas returns the parts that copy projects to other stores.
+func (s *Stack) Replicas() replica.Source {
+	return replica.Source{Session: s.Session, DB: s.DB, FS: s.FS}
 }
 
 // Layers returns the parts that an operator's tools need.

@@ -11,6 +11,7 @@ const (
 	HostNames     byte = 'h' // only earlier builds wrote and read these
 	Inodes        byte = 'i' // each inode, then its entries or extents
 	Jobs          byte = 'j' // long work that the front-ends share
+	Replicas      byte = 'k' // where each project is copied to, and when
 	Lanes         byte = 'l' // the entries of wide directories
 	ChangeMarks   byte = 'm' // where records have changed since each snapshot
 	DirtyZones    byte = 'n' // where each session may have changed a project's usage

@@ -1,0 +1,137 @@
+package fs
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"strings"
+
+	"shoal/internal/fs/schema"
+)
+
+// A Builder makes inodes from descriptions, in a tree that nobody else uses yet. It checks no permissions.
+// Its methods may be called concurrently, but only one at a time for one inode.
+type Builder struct {
+	f   *FS
+	ctx context.Context
+	// Close must be called.
+	Close func()
+}
+
+// NewBuilder may be called in a tool's session, which does no upkeep, and so knows of neither quotas nor room.
+func (f *FS) NewBuilder(ctx context.Context) (*Builder, error) {
+	_, err := f.RefreshProjects(ctx)
+	if err = cmp.Or(err, f.measureIfDue(ctx), f.mayGrow()); err != nil {
+		return nil, err
+	}
+	return &Builder{f, ctx, f.keepAccounts(ctx)}, nil
+}
+
+// Make makes an inode. content has all the bytes of a regular file. If it is nil, those are holes,
+// which Write may fill. Finish must follow for such a file, and for a directory once that has its names.
+func (b *Builder) Make(name schema.NameIn, d *Description, content io.Reader) (ino Ino, err error) {
+	if err := b.f.measureIfDue(b.ctx); err != nil {
+		return 0, err
+	}
+	if d.Kind == Regular {
+		ino, err = b.makeFile(name, d, content)
+	} else {
+		spec := Spec{Kind: d.Kind, Attrs: d.settable(), Device: d.Device}
+		if d.Kind == Symlink {
+			spec.Target = string(d.Blob)
+		}
+		var made Attr
+		made, _, err = b.f.Create(b.ctx, Caller{copiesNames: true}, name.Dir, name.Name, spec)
+		ino = made.Ino
+	}
+	for _, xattr := range d.Xattrs.Names() {
+		if err == nil {
+			_, err = b.f.ChangeXattr(b.ctx, Caller{}, ino, XattrChange{Name: xattr, Value: d.Xattrs[xattr]})
+		}
+	}
+	return ino, err
+}
+
+func (d *Description) settable() Change {
+	return Change{Mode: &d.Mode, UID: &d.UID, GID: &d.GID, Atime: &d.Atime, Mtime: &d.Mtime}
+}
+
+func (b *Builder) makeFile(name schema.NameIn, d *Description, content io.Reader) (Ino, error) {
+	if err := cmp.Or(checkName(name.Name), Label{d.Tag, d.Blob}.check()); err != nil {
+		return 0, err
+	}
+	size, isSparse := d.Size, content == nil
+	if isSparse {
+		size, content = 0, strings.NewReader("")
+	}
+	draft, err := b.f.Stage(b.ctx, content, size, nil)
+	if err != nil {
+		return 0, err
+	}
+	defer draft.Discard()
+	if draft.Size() != size {
+		return 0, io.ErrUnexpectedEOF
+	}
+	file := draft.content()
+	if isSparse {
+		file.SetSize(d.Size)
+	} else {
+		file.Tag = d.Tag
+	}
+	draft.with = append(file.SetBlob(d.Blob), draft.with...)
+	m := b.f.newMutation(b.f.begin(b.ctx, Caller{}), Caller{copiesNames: true})
+	err = m.run(func() error {
+		s, err := m.openToAdd(name.Dir, name.Name)
+		if err != nil || s.Ino != 0 {
+			return cmp.Or(err, ErrExists)
+		}
+		n := b.f.newFile(m.c, file, d.Mode, s)
+		n.UID, n.GID, n.Atime, n.Mtime, n.Holes = d.UID, d.GID, d.Atime, d.Mtime, file.Holes
+		b.f.prepare(m.ctx, m.Tx, &draft.pendingInode, &n)
+		m.setName(s, schema.Entry{Link: n.Link()})
+		return nil
+	})
+	draft.named = m.isCommitted
+	return draft.ino, err
+}
+
+// Write fills holes of a file.
+func (b *Builder) Write(file Ino, offset int64, data []byte) (err error) {
+	for at := 0; at < len(data) && err == nil; at += MaxWrite {
+		_, err = b.f.Write(b.ctx, Caller{}, file, offset+int64(at), data[at:min(at+MaxWrite, len(data))])
+	}
+	return err
+}
+
+// Link gives a file another name.
+func (b *Builder) Link(file Ino, name schema.NameIn) error {
+	_, _, err := b.f.Link(b.ctx, Caller{copiesNames: true}, file, name.Dir, name.Name)
+	return err
+}
+
+// Finish sets what filling an inode has changed, or would have. A file is left with so many bytes of holes.
+func (b *Builder) Finish(ino Ino, d *Description, holes int64) error {
+	if len(d.Tag) > MaxTag || (d.Kind == Directory && len(d.Blob) > schema.MaxInlineBlob) {
+		return ErrTooLarge
+	}
+	set, err := b.f.SetAttr(b.ctx, Caller{}, ino, Change{Mode: &d.Mode, Atime: &d.Atime, Mtime: &d.Mtime})
+	if err != nil || (d.Kind == Directory && !d.IsShared && !d.IsKey && !d.IsImplied) {
+		return err
+	}
+	return b.f.rewriteInode(b.ctx, ino, func(n *schema.Inode) error {
+		if d.Kind == Directory {
+			n.Shared = d.IsShared
+			n.SetFlag(schema.Marked, d.IsKey)
+			n.SetFlag(schema.Implied, d.IsImplied)
+			n.SetFlag(schema.KeepsFirstOwner, d.KeepsFirstOwner)
+			n.Tag = d.Tag
+			n.SetBlob(d.Blob)
+			return nil
+		}
+		if n.IsBusyFile() || n.Ctime != set.After.Ctime {
+			return ErrChanged // The tag would vouch for somebody else's bytes.
+		}
+		n.Tag, n.Holes = d.Tag, holes
+		return nil
+	})
+}

@@ -1,0 +1,80 @@
+package fs
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"math"
+
+	"shoal/internal/fs/schema"
+	"shoal/internal/txn"
+)
+
+// This file reads what Changes tell of, for a copy outside the cluster. A Builder makes inodes from such a copy.
+// If the snapshot is deleted meanwhile, what is read may be wrong. So it counts only once Confirm has passed.
+
+// A Description is an inode but for its names and its bytes.
+type Description struct {
+	Kind           Kind
+	Mode, UID, GID uint32
+	Size           int64
+	Device         uint64
+	Atime, Ctime   Time
+	// The mtime of a busy inode follows the clock from Mtime to LastMtime, although the inode does not change. See MtimeAt.
+	Mtime, LastMtime Time
+	// Tag is that of its Label. Blob is that label's Meta, or the target of a symbolic link.
+	Tag, Blob []byte
+	Xattrs    schema.Xattrs
+	// These say what a directory is to S3.
+	IsShared, IsKey, IsImplied, KeepsFirstOwner bool
+}
+
+// MtimeAt returns the mtime that a snapshot shows which was made at a time.
+func (d *Description) MtimeAt(created Time) Time { return max(d.Mtime, min(created, d.LastMtime)) }
+
+// Describe returns an inode as the second snapshot has it.
+func (c *Changes) Describe(ctx context.Context, change *InodeChange) (d Description, err error) {
+	ctx, n := c.to.asOf(ctx), &change.after
+	d = Description{
+		Kind: n.Kind, Mode: n.Mode, UID: n.UID, GID: n.GID, Size: n.Size, Device: n.Device, Atime: n.Atime, Ctime: n.Ctime,
+		Mtime: n.AttrAt(0).Mtime, LastMtime: n.AttrAt(math.MaxInt64).Mtime, Tag: bytes.Clone(n.Tag), Blob: bytes.Clone(n.Blob),
+		IsShared: n.Shared, IsKey: n.Is(schema.Marked), IsImplied: n.Is(schema.Implied), KeepsFirstOwner: n.Is(schema.KeepsFirstOwner),
+	}
+	if n.BlobSize > len(n.Blob) {
+		err = c.f.run(ctx, func(tx *txn.Tx) (err error) {
+			d.Blob, err = readBlob(n, tx)
+			return err
+		})
+	}
+	if err == nil && n.Xattrs.Size > 0 {
+		_, d.Xattrs, err = c.f.readXattrs(ctx, n.Ino)
+	}
+	return d, err
+}
+
+// DataIn returns, in order, the parts of a range of a file of the second snapshot that are no holes.
+func (c *Changes) DataIn(ctx context.Context, file Ino, r ByteRange) (data []ByteRange, _ error) {
+	err := c.f.visitExtents(c.to.asOf(ctx), rangeAsOf(file, c.to.Cut, r.From, r.To), func(list schema.Extents) error {
+		for _, e := range list {
+			from, to := r.From+e.Offset, r.From+e.End()
+			if last := len(data) - 1; last >= 0 && data[last].To == from {
+				data[last].To = to
+			} else {
+				data = append(data, ByteRange{from, to})
+			}
+		}
+		return nil
+	})
+	return data, err
+}
+
+// ReadAt fills into from a file of the second snapshot.
+func (c *Changes) ReadAt(ctx context.Context, file Ino, into []byte, offset int64) error {
+	return c.f.In(ctx, c.to.realm(), func(ctx context.Context) error {
+		n, _, err := c.f.Read(ctx, Caller{}, file, offset, into)
+		if err == nil && n < len(into) {
+			return io.ErrUnexpectedEOF
+		}
+		return err
+	})
+}
