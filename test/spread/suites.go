@@ -15,8 +15,9 @@ type suite struct {
 	tier     string
 	packages []string
 	tags     string
-	// race has the detector, Go's own scheduler and two threads. Every other suite repeats exactly.
-	race    bool
+	race     bool
+	// threads has Go's own scheduler and two threads. Such a suite does not repeat, so CI leaves it out.
+	threads bool
 	special []special
 }
 
@@ -38,11 +39,12 @@ var suites = []suite{
 		{"./test/simulation", regexp.MustCompile(`^Test(Simulation|ClientsThatGiveUp|UnstableWrites)`), "-seeds=3000", 8},
 		{"./test/simulation", regexp.MustCompile(``), "-seeds=3000", 1},
 	}},
-	{name: "race", tier: "quick", packages: virtual, race: true, special: []special{
-		{"./internal/fs", regexp.MustCompile(`EveryOrderOfWritesAcrossAWidening`), "", 12},
-	}},
+	{name: "race", tier: "quick", packages: virtual, race: true, special: underTheDetector},
+	{name: "threads", tier: "quick", packages: virtual, race: true, threads: true, special: underTheDetector},
 	{name: "twice", tier: "quick", tags: "twice", packages: []string{"./internal/fs", "./internal/lifecycle", "./internal/lock", "./test/projects"}},
 }
+
+var underTheDetector = []special{{"./internal/fs", regexp.MustCompile(`EveryOrderOfWritesAcrossAWidening`), "", 12}}
 
 // specialFor returns the first that matches.
 func (s *suite) specialFor(pkg, test string) special {
