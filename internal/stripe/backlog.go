@@ -48,6 +48,10 @@ const (
 	// An idle enclosure's estimate falls by a second in every retryFactor.
 	retryFactor = 4
 
+	// A read is thought to take at most readGuessFactor times as long as one has been seen to. Reads may be tiny,
+	// and what a byte of those takes is a round trip, which says nothing about a long queue.
+	readGuessFactor = 4
+
 	// A stripe is not written again until minOverdueTime after its median strip, or overdueFactor times as long
 	// as that took. While all links have queues, a second copy would be no quicker, and would lengthen them.
 	minOverdueTime = 450 * time.Millisecond
@@ -252,10 +256,19 @@ func (bs *backlogs) readWaits(m *cluster.Map, seg *segment, bytes int) (waits [m
 	for i, st := range seg.strips {
 		waits[i] = math.Inf(1)
 		if up(m, st.drive) {
-			waits[i] = bs.of(m, st).wait(now, bytes)
+			link := bs.of(m, st)
+			waits[i] = min(link.wait(now, bytes), readGuessFactor*link.longestSeen(now))
 		}
 	}
 	return waits
+}
+
+// longestSeen returns the seconds that the latest strip took, or that the oldest has waited if that is longer.
+func (b *backlog) longestSeen(now time.Time) float64 {
+	if len(b.strips) == 0 {
+		return b.lastTook
+	}
+	return max(b.lastTook, now.Sub(b.strips[0].flight.sent).Seconds())
 }
 
 // behind returns the strips of seg that a stripe with strips of so many bytes should skip, the worst first.

@@ -146,6 +146,20 @@ func TestDetoursFetchLittleMoreThanIsServed(t *testing.T) {
 	})
 }
 
+func TestTheRoundTripOfATinyReadIsNotTakenForALinksSpeed(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		const trip = 5 * time.Millisecond
+		f := r.join()
+		m, seg := f.session.Map(), f.segmentOf(f.create(mib))
+		var bs backlogs
+		bs.of(m, seg.strips[0]).add(&flight{sent: time.Now(), strips: make([]sentStrip, 1)}, 0, 4*kib)
+		time.Sleep(trip)
+		if wait := bs.readWaits(m, seg, mib)[0]; wait < trip.Seconds() || wait >= minDearGain.Seconds() {
+			r.Errorf("after %v, a read is thought to take %.3f s", trip, wait)
+		}
+	})
+}
+
 func TestADetourThatMeetsRotReturnsNoneOfIt(t *testing.T) {
 	scenario(t, twentyFour, func(r *rig) {
 		f := r.join().flattening()
