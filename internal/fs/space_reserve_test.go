@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -111,7 +113,7 @@ func TestNothingButDeletesSpendsTheReserve(t *testing.T) {
 		UID: new(uint32(math.MaxUint32)), GID: new(uint32(math.MaxUint32)),
 		Atime: new(fs.Time(1)), Mtime: new(fs.Time(1)),
 	}
-	for name, c := range map[string]struct {
+	cases := map[string]struct {
 		kind  fs.Kind
 		abuse func(*fullScene)
 	}{
@@ -180,7 +182,12 @@ func TestNothingButDeletesSpendsTheReserve(t *testing.T) {
 				})
 			})
 		}},
-	} {
+	}
+	for i, name := range slices.Sorted(maps.Keys(cases)) {
+		if !testtier.Plays(i) {
+			continue
+		}
+		c := cases[name]
 		t.Run(name, func(t *testing.T) {
 			playFull(t, func(s *fullScene) {
 				c.abuse(s)

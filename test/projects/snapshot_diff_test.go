@@ -28,6 +28,9 @@ import (
 // For a third of the seeds the feature is enabled halfway.
 func TestDiffsAgreeWithReadingEverything(t *testing.T) {
 	for seed := range *seeds {
+		if !testtier.Plays(int(seed)) {
+			continue
+		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			if seed >= 3 && (testtier.Quick() || seed >= *seeds/2) { // Each takes seconds.
 				t.Skip()

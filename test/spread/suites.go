@@ -44,7 +44,12 @@ var suites = []suite{
 	{name: "twice", tier: "quick", tags: "twice", packages: []string{"./internal/fs", "./internal/lifecycle", "./internal/lock", "./test/projects"}},
 }
 
-var underTheDetector = []special{{"./internal/fs", regexp.MustCompile(`EveryOrderOfWritesAcrossAWidening`), "", 12}}
+var underTheDetector = []special{
+	{"./internal/fs", regexp.MustCompile(`EveryOrderOfWritesAcrossAWidening`), "", 12},
+	{"./internal/fs", regexp.MustCompile(`NothingButDeletesSpendsTheReserve`), "", 6},
+	{"./test/projects", regexp.MustCompile(`DiffsAgreeWithReadingEverything`), "", 3},
+	{"./test/stale", regexp.MustCompile(`^TestPairs$`), "", 3},
+}
 
 // specialFor returns the first that matches.
 func (s *suite) specialFor(pkg, test string) special {
