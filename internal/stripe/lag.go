@@ -120,6 +120,9 @@ func (s *Store) steerOnNewMaps(ctx context.Context) {
 	for {
 		m := s.session.Map()
 		s.large.giveUpUnusable(m)
+		for _, a := range s.appenders() {
+			a.retireDoubted(m)
+		}
 		s.steerAll()
 		select {
 		case <-s.session.Superseded(m):

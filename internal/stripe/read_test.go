@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fabric"
+	"shoal/internal/pace"
 )
 
 func TestAnyTwoBlocksOfARowMayBeBad(t *testing.T) {
@@ -93,6 +94,25 @@ func TestAReaderHasABadBlockRepaired(t *testing.T) {
 		f.verifyAll()
 		r.within(time.Second, f.sound)
 	})
+}
+
+func TestAnOpenSegmentIsVerifiedSoonAfterItsDriveIsBlamed(t *testing.T) {
+	for _, wait := range []time.Duration{0, watchTime - 16*time.Millisecond, watchTime - 8*time.Millisecond} {
+		t.Run(wait.String(), func(t *testing.T) {
+			scenario(t, clustertest.Options{}, func(r *rig) {
+				f := r.join().tending()
+				file := f.create(mib)
+				f.rot(f.segmentOf(file), 0, 3)
+				time.Sleep(wait)
+				before := f.session.Map()
+				f.verifyAll()
+				for sameRot(before, f.session.Map()) {
+					r.must(pace.Sleep(r.ctx, time.Millisecond))
+				}
+				r.within(3*watchTime, f.sound)
+			})
+		})
+	}
 }
 
 func TestDeletedDataStaysReadableForAWhile(t *testing.T) {
