@@ -23,19 +23,23 @@ With this command you say that the originals will never run again. If they do,
 the cluster can split in two. If the copies are old, what was written since may be lost.`,
 		Example: "  shoal adopt /mnt/nvme*/shoal",
 		Args:    wantArgs(1, math.MaxInt),
-		RunE: func(_ *cobra.Command, paths []string) error {
-			var failures []error
-			for _, path := range paths {
-				switch wasCopy, err := enclosure.Adopt(path); {
-				case err != nil:
-					failures = append(failures, fmt.Errorf("drive %s: %w", path, err))
-				case wasCopy:
-					fmt.Println("Adopted", path)
-				default:
-					fmt.Println(path, "needs no adoption")
-				}
-			}
-			return errors.Join(failures...)
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			return new(target).recorded(cmd.Context(), nil, func() error { return adopt(paths) })
 		},
 	}
+}
+
+func adopt(paths []string) error {
+	var failures []error
+	for _, path := range paths {
+		switch wasCopy, err := enclosure.Adopt(path); {
+		case err != nil:
+			failures = append(failures, fmt.Errorf("drive %s: %w", path, err))
+		case wasCopy:
+			fmt.Println("Adopted", path)
+		default:
+			fmt.Println(path, "needs no adoption")
+		}
+	}
+	return errors.Join(failures...)
 }

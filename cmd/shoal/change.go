@@ -21,9 +21,12 @@ import (
 type changeFlags struct {
 	target
 	yes bool
+	changeRecord
 }
 
+// register must follow the setting of cmd.RunE.
 func (c *changeFlags) register(cmd *cobra.Command) {
+	cmd.RunE = c.endRecord(cmd.RunE)
 	cmd.Flags().BoolVarP(&c.yes, "yes", "y", false, "go ahead without asking")
 	c.target.register(cmd)
 }
@@ -62,6 +65,7 @@ func (c *changeFlags) confirm(ctx context.Context, p *cluster.Preview, remarks .
 		fmt.Println("  -", step)
 	}
 	if c.yes || isTerminal(os.Stdin) && agrees(ctx) {
+		c.beginRecord(ctx, p.After)
 		return nil
 	}
 	return errUnconfirmed

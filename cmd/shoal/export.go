@@ -163,7 +163,7 @@ func newExportListCommand(t *target) *cobra.Command {
 		Short: "List the exports",
 		Args:  wantArgs(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return t.withStack(cmd, member, func(ctx context.Context, s *frontend.Stack) error {
+			return t.withStack(cmd, reader, func(ctx context.Context, s *frontend.Stack) error {
 				exports, err := nfs.ListExports(ctx, s.DB)
 				if err != nil {
 					return err

@@ -80,7 +80,15 @@ func (t *target) fsck(cmd *cobra.Command, c *fsck.Checker, patience time.Duratio
 	if err == nil {
 		defer s.Close()
 		c.Session, c.DB, c.Data, c.FS = s.Session, s.DB, s.Data, s.FS
-		report, err = c.Run(ctx)
+		check := func() (err error) {
+			report, err = c.Run(ctx)
+			return err
+		}
+		if c.Repair {
+			err = t.recorded(ctx, s.DB, check)
+		} else {
+			err = check()
+		}
 	} else {
 		err = fmt.Errorf("%w; 'shoal status' says what is wrong", err)
 	}

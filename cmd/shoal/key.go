@@ -152,8 +152,8 @@ func newKeyListCommand(t *target) *cobra.Command {
 		Short: "List the keys, without their secrets",
 		Args:  wantArgs(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return t.withKeys(cmd, func(ctx context.Context, keys *access.Keys) error {
-				list, err := keys.List(ctx)
+			return t.withStack(cmd, reader, func(ctx context.Context, s *frontend.Stack) error {
+				list, err := access.Open(s.DB, t.key).List(ctx)
 				if err != nil {
 					return err
 				}

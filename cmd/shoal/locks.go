@@ -32,7 +32,7 @@ func newLocksListCommand(t *target) *cobra.Command {
 'ls -i' prints on any mount, and 'find -inum' finds it.`,
 		Args: wantArgs(0, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return t.withStack(cmd, member, func(ctx context.Context, s *frontend.Stack) error {
+			return t.withStack(cmd, reader, func(ctx context.Context, s *frontend.Stack) error {
 				locks, err := o.find(ctx, s, args)
 				if err != nil {
 					return err

@@ -59,6 +59,7 @@ func newRootCommand() *cobra.Command {
 		newFrontendCommand(),
 		newStatusCommand(),
 		newTopCommand(),
+		newHistoryCommand(),
 		newFsckCommand(),
 		newMkdirCommand(),
 		newChownCommand(),

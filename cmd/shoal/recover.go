@@ -10,6 +10,7 @@ import (
 
 func newRecoverCommand() *cobra.Command {
 	var c changeFlags
+	c.staysLocal = true // Nothing should join before the front-ends do.
 	cmd := &cobra.Command{
 		Use:   "recover",
 		Short: "Save what is left after more faults than Shoal can bear",

@@ -24,7 +24,7 @@ func newReplicateCommand() *cobra.Command {
 	var asJSON bool
 	cmd := group("replicate", "Keep copies of projects in any S3 store",
 		newReplicateRunCommand(&t, &asJSON), newReplicateAddCommand(&t, &asJSON), newReplicateRemoveCommand(&t, &asJSON),
-		newReplicateListCommand(&t, &asJSON), newReplicateCopiesCommand(&asJSON), newReplicateVerifyCommand(&asJSON))
+		newReplicatePruneCommand(&t, &asJSON), newReplicateListCommand(&t, &asJSON), newReplicateCopiesCommand(&asJSON), newReplicateVerifyCommand(&asJSON))
 	t.register(cmd)
 	cmd.PersistentFlags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
@@ -53,11 +53,8 @@ If a run is killed, the earlier copies stay whole, and the next run goes on with
 			}
 			return t.withReplicas(cmd, args[0], func(ctx context.Context, source replica.Source, top fs.Ino) error {
 				report, err := source.Run(ctx, top, to, store, o)
-				if errors.Is(err, replica.ErrDamaged) {
-					return fmt.Errorf("%w; make a copy that relies on no other with --full", err)
-				}
 				if err != nil {
-					return err
+					return explainRun(err)
 				}
 				if *asJSON {
 					return printJSON(report)
@@ -69,6 +66,49 @@ If a run is killed, the earlier copies stay whole, and the next run goes on with
 	}
 	cmd.Flags().IntVar(&o.Keep, "keep", 0, "delete the oldest copies until so many are left (default that of the schedule, or all)")
 	cmd.Flags().BoolVar(&o.Full, "full", false, "send everything, and rely on nothing that the store has")
+	return cmd
+}
+
+func explainRun(err error) error {
+	if errors.Is(err, replica.ErrDamaged) {
+		return fmt.Errorf("%w; make a copy that relies on no other with 'shoal replicate run --full'", err)
+	}
+	return err
+}
+
+func newReplicatePruneCommand(t *target, asJSON *bool) *cobra.Command {
+	var keep int
+	cmd := &cobra.Command{
+		Use:   "prune PROJECT URL --keep N",
+		Short: "Delete the oldest copies, without making a new one",
+		Long: `Delete the oldest copies, without making a new one.
+
+A run deletes copies only once it has made its own, which it cannot if the store is full.
+
+` + aboutURL,
+		Args: wantArgs(2, 2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			_, store, err := openStore(args[1])
+			if err != nil {
+				return err
+			}
+			if keep < 1 {
+				return errors.New("say how many copies to leave, with --keep of at least 1")
+			}
+			return t.withReplicas(cmd, args[0], func(ctx context.Context, source replica.Source, top fs.Ino) error {
+				expired, err := source.Prune(ctx, top, store, keep)
+				if err != nil {
+					return explainRun(err)
+				}
+				if *asJSON {
+					return printJSON(map[string]int{"expired": expired})
+				}
+				fmt.Printf("copies deleted: %d\n", expired)
+				return nil
+			})
+		},
+	}
+	cmd.Flags().IntVar(&keep, "keep", 0, "how many copies to leave")
 	return cmd
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -61,7 +62,7 @@ func registerChoice(cmd *cobra.Command, c *replica.Choice) {
 }
 
 func openStore(url string) (replica.Target, replica.Store, error) {
-	t, err := replica.TargetFromEnvironment(url)
+	t, err := replica.TargetFrom(url, os.Getenv)
 	if err != nil {
 		return t, nil, err
 	}
@@ -76,6 +77,8 @@ func explainCopy(err error) error {
 		return fmt.Errorf("%w at that URL; see 'shoal replicate copies'", err)
 	case errors.Is(err, replica.ErrDamaged):
 		return fmt.Errorf("%w; another --copy, or --only a part, may be sound, and 'shoal replicate run --full' makes one that is", err)
+	case errors.Is(err, replica.ErrExpired):
+		return fmt.Errorf("%w; take a newer one, or have its schedule --keep more", err)
 	case errors.Is(err, fs.ErrExists):
 		return fmt.Errorf("%w; give the whole of a new path", err)
 	}

@@ -86,7 +86,8 @@ func (t *target) fabric() (fabric.Fabric, error) {
 type role int
 
 const (
-	member   role = iota // has a session in the map, and so may change the tree
+	member   role = iota // has a session in the map, and so may change the tree; its command is recorded
+	reader               // is a member whose command changes nothing, and is not recorded
 	observer             // leaves no trace
 	migrator             // is a member, even of a cluster that is below the floor
 )
@@ -100,7 +101,12 @@ func (t *target) withStack(cmd *cobra.Command, as role, use func(context.Context
 		return err
 	}
 	defer stack.Close()
-	err = use(cmd.Context(), stack)
+	work := func() error { return use(cmd.Context(), stack) }
+	if as == member {
+		err = t.recorded(cmd.Context(), stack.DB, work)
+	} else {
+		err = work()
+	}
 	if err == nil {
 		_ = stack.FS.Marker().NarrowAll(cmd.Context()) // A mark that stays wide only slows a diff.
 	}

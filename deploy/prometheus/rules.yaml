@@ -40,7 +40,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Writes are refused for lack of space."}
       - alert: ShoalNeedsAttention
-        expr: max by (code) (shoal_status_problem{severity=~"degraded|notice", code!~"DRIVE_DRAINING|SPACE_FULL|PROJECT_HOLDS_TOO_MUCH"})
+        expr: max by (code) (shoal_status_problem{severity=~"degraded|notice", code!~"DRIVE_DRAINING|SPACE_FULL|PROJECT_HOLDS_TOO_MUCH|REPLICA_BEHIND"})
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "shoal status reports {{ $labels.code }}."}
@@ -54,6 +54,11 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.project }} holds {{ $value | humanizePercentage }} of the deleted data that it may. shoal status says how to free it."}
+      - alert: ShoalReplicaBehind
+        expr: max(shoal_status_problem{code="REPLICA_BEHIND"})
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A scheduled copy is more than a period late. shoal replicate list says why."}
       - alert: ShoalEnclosureSlow
         expr: max by (enclosure) (max_over_time(shoal_cluster_avoided_enclosure[10m]))
         for: 15m

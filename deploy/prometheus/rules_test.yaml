@@ -71,3 +71,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, project: /b}
             exp_annotations: {summary: "/b uses 92% of its quota. Its writers are refused at 100%."}
+  # A late copy raises its own alert, and no other.
+  - interval: 1m
+    input_series:
+      - series: shoal_status_problem{instance="fe0", code="REPLICA_BEHIND", severity="notice"}
+        values: 1x20
+    alert_rule_test:
+      - {eval_time: 4m, alertname: ShoalReplicaBehind}
+      - {eval_time: 20m, alertname: ShoalNeedsAttention}
+      - eval_time: 6m
+        alertname: ShoalReplicaBehind
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "A scheduled copy is more than a period late. shoal replicate list says why."}

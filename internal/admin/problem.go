@@ -56,6 +56,7 @@ const (
 	ProjectCounting     Code = "PROJECT_COUNTING"
 	ProjectHoldsTooMuch Code = "PROJECT_HOLDS_TOO_MUCH"
 	ReplicaBehind       Code = "REPLICA_BEHIND"
+	ReplicaFailing      Code = "REPLICA_FAILING"
 	SessionsLow         Code = "SESSIONS_LOW"
 )
 
@@ -97,6 +98,7 @@ var nextSteps = map[Code]string{
 	UpgradeUnfinished:   "Restart the other nodes with the new build, one at a time. Then run 'shoal upgrade'.",
 	ProjectCounting:     "Nothing: the front-ends finish the count if 'shoal project add' was interrupted.",
 	ReplicaBehind:       "See why with 'shoal replicate list'. The front-ends keep trying.",
+	ReplicaFailing:      "See why with 'shoal replicate list'. The front-ends keep trying.",
 	ProjectHoldsTooMuch: "Let their writers go on with 'shoal trash empty', 'shoal snapshot delete' or 'shoal project add --held-limit'.",
 	SessionsLow:         "Stop whatever keeps restarting. Once they are gone nothing can join: read the runbook.",
 }

@@ -31,7 +31,7 @@ type ReplicaReport struct {
 	Failure string `json:"failure,omitempty"`
 }
 
-const replicaIsBehind = "behind"
+const replicaIsBehind, replicaIsFailing = "behind", "failing"
 
 // ReportReplicas describes replicas to an operator. It leaves out those whose projects have gone.
 func ReportReplicas(replicas []replica.Replica, projects []fs.Project, now time.Time) (reports []ReplicaReport) {
@@ -45,7 +45,7 @@ func ReportReplicas(replicas []replica.Replica, projects []fs.Project, now time.
 		case r.IsBehind(now):
 			state = replicaIsBehind
 		case r.Failure != "":
-			state = "failing"
+			state = replicaIsFailing
 		case r.Runner != 0:
 			state = "copying"
 		}
@@ -59,11 +59,10 @@ func (a *assessment) judgeReplicas() {
 		return
 	}
 	a.Replicas = ReportReplicas(a.contents.replicas, a.contents.projects, a.Now)
-	var behind []string
+	inState := map[string][]string{}
 	for _, r := range a.Replicas {
-		if r.State == replicaIsBehind {
-			behind = append(behind, fmt.Sprintf("%q at %q", r.Project, r.URL))
-		}
+		inState[r.State] = append(inState[r.State], fmt.Sprintf("%q at %q", r.Project, r.URL))
 	}
-	a.reportAll(ReplicaBehind, Notice, "scheduled copies are more than a period late: %s", behind)
+	a.reportAll(ReplicaBehind, Notice, "scheduled copies are more than a period late: %s", inState[replicaIsBehind])
+	a.reportAll(ReplicaFailing, Notice, "the last run of a schedule of copies has failed: %s", inState[replicaIsFailing])
 }

@@ -76,6 +76,9 @@ func (s Status) figures() (lines []string) {
 			row("Held", "%s", line)
 		}
 	}
+	if len(s.Replicas) > 0 {
+		row("Copies", "%d of %d schedules on time", count(s.Replicas, func(r ReplicaReport) bool { return r.State != replicaIsBehind }), len(s.Replicas))
+	}
 	if r := s.Rebuild; r != nil {
 		left := Size(r.BytesLeft) + " left"
 		if r.GroupsLeft > 0 {

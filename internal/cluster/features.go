@@ -57,6 +57,14 @@ const WorkLists Feature = "work-lists"
 // newFeatures says when it is off. See journal/design/jobs.md, which has what it gains.
 const Jobs Feature = "jobs"
 
+// Replicas lets the cluster keep the schedules by which projects are copied to other stores.
+// newFeatures says when it is off. See journal/design/replication.md, which has what it gains.
+const Replicas Feature = "replicas"
+
+// History keeps in the cluster who has run each command that changes it. Without it, each machine keeps its own records.
+// newFeatures says when it is off. See journal/design/history.md.
+const History Feature = "history"
+
 // newFeatures lists those that this build can do without, the oldest first. Add each at the end.
 //
 // An upgraded cluster has them off, so that its nodes can go back to the last release. Each one's comment
@@ -72,6 +80,8 @@ var newFeatures = []Feature{
 	ChangeMarks,
 	WorkLists,
 	Jobs,
+	Replicas,
+	History,
 }
 
 // knownFeatures only grows, so its length is all that a session need tell the others.

@@ -3,10 +3,13 @@ package fs
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"strings"
+	"time"
 
 	"shoal/internal/fs/schema"
+	"shoal/internal/pace"
 )
 
 // A Builder makes inodes from descriptions, in a tree that nobody else uses yet. It checks no permissions.
@@ -27,6 +30,22 @@ func (f *FS) NewBuilder(ctx context.Context) (*Builder, error) {
 	return &Builder{f, ctx, f.keepAccounts(ctx)}, nil
 }
 
+// resendPause is the wait before a refused request is made again.
+const resendPause = 50 * time.Millisecond
+
+// Insist makes a request until it is not refused as ErrTooOld, as a client would. A slow moment is enough
+// for that refusal, and so is setting the mtime of a large directory that has just been filled.
+func Insist(ctx context.Context, request func() error) error {
+	for {
+		if err := request(); !errors.Is(err, ErrTooOld) {
+			return err
+		}
+		if err := pace.Sleep(ctx, resendPause); err != nil {
+			return err
+		}
+	}
+}
+
 // Make makes an inode. content has all the bytes of a regular file. If it is nil, those are holes,
 // which Write may fill. Finish must follow for such a file, and for a directory once that has its names.
 func (b *Builder) Make(name schema.NameIn, d *Description, content io.Reader) (ino Ino, err error) {
@@ -40,13 +59,18 @@ func (b *Builder) Make(name schema.NameIn, d *Description, content io.Reader) (i
 		if d.Kind == Symlink {
 			spec.Target = string(d.Blob)
 		}
-		var made Attr
-		made, _, err = b.f.Create(b.ctx, Caller{copiesNames: true}, name.Dir, name.Name, spec)
-		ino = made.Ino
+		err = Insist(b.ctx, func() error {
+			made, _, err := b.f.Create(b.ctx, Caller{copiesNames: true}, name.Dir, name.Name, spec)
+			ino = made.Ino
+			return err
+		})
 	}
 	for _, xattr := range d.Xattrs.Names() {
 		if err == nil {
-			_, err = b.f.ChangeXattr(b.ctx, Caller{}, ino, XattrChange{Name: xattr, Value: d.Xattrs[xattr]})
+			err = Insist(b.ctx, func() error {
+				_, err := b.f.ChangeXattr(b.ctx, Caller{}, ino, XattrChange{Name: xattr, Value: d.Xattrs[xattr]})
+				return err
+			})
 		}
 	}
 	return ino, err
@@ -79,8 +103,12 @@ func (b *Builder) makeFile(name schema.NameIn, d *Description, content io.Reader
 		file.Tag = d.Tag
 	}
 	draft.with = append(file.SetBlob(d.Blob), draft.with...)
+	return draft.ino, Insist(b.ctx, func() error { return b.nameFile(name, d, draft, file) })
+}
+
+func (b *Builder) nameFile(name schema.NameIn, d *Description, draft *Draft, file schema.Inode) error {
 	m := b.f.newMutation(b.f.begin(b.ctx, Caller{}), Caller{copiesNames: true})
-	err = m.run(func() error {
+	err := m.run(func() error {
 		s, err := m.openToAdd(name.Dir, name.Name)
 		if err != nil || s.Ino != 0 {
 			return cmp.Or(err, ErrExists)
@@ -92,21 +120,26 @@ func (b *Builder) makeFile(name schema.NameIn, d *Description, content io.Reader
 		return nil
 	})
 	draft.named = m.isCommitted
-	return draft.ino, err
+	return err
 }
 
 // Write fills holes of a file.
 func (b *Builder) Write(file Ino, offset int64, data []byte) (err error) {
 	for at := 0; at < len(data) && err == nil; at += MaxWrite {
-		_, err = b.f.Write(b.ctx, Caller{}, file, offset+int64(at), data[at:min(at+MaxWrite, len(data))])
+		err = Insist(b.ctx, func() error {
+			_, err := b.f.Write(b.ctx, Caller{}, file, offset+int64(at), data[at:min(at+MaxWrite, len(data))])
+			return err
+		})
 	}
 	return err
 }
 
 // Link gives a file another name.
 func (b *Builder) Link(file Ino, name schema.NameIn) error {
-	_, _, err := b.f.Link(b.ctx, Caller{copiesNames: true}, file, name.Dir, name.Name)
-	return err
+	return Insist(b.ctx, func() error {
+		_, _, err := b.f.Link(b.ctx, Caller{copiesNames: true}, file, name.Dir, name.Name)
+		return err
+	})
 }
 
 // Finish sets what filling an inode has changed, or would have. A file is left with so many bytes of holes.
@@ -114,7 +147,11 @@ func (b *Builder) Finish(ino Ino, d *Description, holes int64) error {
 	if len(d.Tag) > MaxTag || (d.Kind == Directory && len(d.Blob) > schema.MaxInlineBlob) {
 		return ErrTooLarge
 	}
-	set, err := b.f.SetAttr(b.ctx, Caller{}, ino, Change{Mode: &d.Mode, Atime: &d.Atime, Mtime: &d.Mtime})
+	var set Delta
+	err := Insist(b.ctx, func() (err error) {
+		set, err = b.f.SetAttr(b.ctx, Caller{}, ino, Change{Mode: &d.Mode, Atime: &d.Atime, Mtime: &d.Mtime})
+		return err
+	})
 	if err != nil || (d.Kind == Directory && !d.IsShared && !d.IsKey && !d.IsImplied) {
 		return err
 	}

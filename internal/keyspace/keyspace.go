@@ -5,6 +5,7 @@ const (
 	AccessKeys    byte = 'a' // S3 credentials
 	Addresses     byte = 'b' // claims on floating addresses
 	Settings      byte = 'c' // of buckets
+	History       byte = 'd' // who has run each command that changes the cluster
 	Exports       byte = 'e' // NFS exports
 	FormerRights  byte = 'f' // what exports and access keys were until lately
 	Lingering     byte = 'g' // files without a name that may still be open, by session and time

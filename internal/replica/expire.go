@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
+
+	"shoal/internal/fs"
 )
 
 // tidy deletes the packs that killed runs have left, for each copy up to the newest whose unfinished manifest is still there.
@@ -84,9 +87,29 @@ func expire(ctx context.Context, store Store, keep int) (expired int, _ error) {
 	if err != nil || len(numbers) <= keep {
 		return 0, err
 	}
+	return expireAmong(ctx, store, numbers, keep)
+}
+
+// Prune is the expiry of a run, without the copy that would come first. So it makes room in a store that is full.
+func (s Source) Prune(ctx context.Context, top fs.Ino, store Store, keep int) (expired int, _ error) {
+	last, _, err := (&run{Source: s, store: store, top: top}).findLast(ctx)
+	if err != nil || last == nil {
+		return 0, cmp.Or(err, ErrNoCopy)
+	}
+	if err := last.spotCheck(ctx, store); err != nil {
+		return 0, err // An older copy may be all that is sound.
+	}
+	numbers, err := listNumbers(ctx, store, finished)
+	if err != nil {
+		return 0, err
+	}
+	return expireAmong(ctx, store, numbers, keep)
+}
+
+func expireAmong(ctx context.Context, store Store, numbers []uint64, keep int) (expired int, _ error) {
 	for i, oldest := range numbers {
 		// What a damaged copy should list stays until a full copy is the oldest.
-		if err := ignoring(dropDead(ctx, store, oldest), ErrDamaged); err != nil || len(numbers)-i == keep {
+		if err := ignoring(dropDead(ctx, store, oldest), ErrDamaged); err != nil || len(numbers)-i <= keep {
 			return i, err
 		}
 		if err := store.Delete(ctx, manifestKey(finished, oldest)); err != nil {

@@ -78,13 +78,21 @@ func (x *index) load(ctx context.Context, n *node) error {
 		}
 		n.size += n.sizeOf(len(n.keys) - 1)
 	}
-	r.Require(err == nil && (n.isLeaf || len(n.keys) > 0))
+	r.Require(err == nil && n.isWellFormed())
 	if err := r.End(); err != nil {
 		return fmt.Errorf("%w: a node of its index in %s: %w", ErrDamaged, n.stored.pack.key(), err)
 	}
 	n.isLoaded = true
 	x.held.Add(int64(n.size))
 	return nil
+}
+
+// isWellFormed keeps what a store sends from crashing a front-end, even if it has the right checksum.
+func (n *node) isWellFormed() bool {
+	if !n.isLeaf {
+		return len(n.keys) > 0 && slices.IsSorted(n.keys[1:])
+	}
+	return slices.IsSorted(n.keys) && !slices.ContainsFunc(n.keys, func(key string) bool { return !isKey(key) })
 }
 
 func (n *node) sizeOf(i int) int {
@@ -130,6 +138,9 @@ func (x *index) prefetch(ctx context.Context, keys []string) error {
 			return err
 		}
 		for i, n := range at {
+			if n.isLeaf {
+				return fmt.Errorf("%w: the leaves of its index lie at different depths", ErrDamaged)
+			}
 			at[i] = n.children[n.route(keys[i])]
 		}
 	}

@@ -42,7 +42,7 @@ type Copy struct {
 // A manifest describes a copy, which may be unfinished.
 type manifest struct {
 	Copy
-	// Series is a random name that all the copies at a URL share. It is part of the names of their snapshots.
+	// Series is a name that all the copies at a URL share. It is part of the names of their snapshots.
 	Series string `json:"series"`
 	// Cluster and Top tell one project from another of the same path.
 	Cluster  string           `json:"cluster"`

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -65,7 +66,7 @@ func (b blob) appendTo(w codec.Writer) codec.Writer {
 
 func readBlob(r *codec.Reader) blob {
 	b := blob{packID{r.Uint(), r.Word()}, r.Int(), r.Int(), r.Word()}
-	r.Require(b.offset >= 0 && b.length > 0 && b.length <= maxBlob)
+	r.Require(b.offset >= 0 && b.offset <= math.MaxInt32 && b.length > 0 && b.length <= maxBlob)
 	return b
 }
 

@@ -31,6 +31,22 @@ const (
 	inodeKeySize = 1 + 8
 )
 
+// isKey reports whether a key has one of those shapes.
+func isKey(key string) bool {
+	const packKeySize = 1 + 16
+	switch key[:min(1, len(key))] {
+	case deadPacks, livePacks:
+		return len(key) == packKeySize
+	case orphans:
+		return len(key) == inodeKeySize
+	case inodes:
+		rest := len(key) - inodeKeySize - 1
+		kind := kindOf(key)
+		return len(key) == inodeKeySize || (kind == entryRecord && rest > 0) || (kind == nameRecord && rest > 8) || (kind == extentRecord && rest == 8)
+	}
+	return false
+}
+
 // present is the value of a record whose key says all.
 var present = []byte{1}
 
@@ -146,10 +162,7 @@ func (e extent) encode() []byte {
 
 func decodeExtent(rec record) (e extent, _ error) {
 	r := codec.NewReader(rec.value)
-	r.Require(len(rec.key) == inodeKeySize+1+8)
-	if r.Err() == nil {
-		e.To = int64(wordAt(rec.key, inodeKeySize+1))
-	}
+	e.To = int64(wordAt(rec.key, inodeKeySize+1))
 	e.From = e.To - r.Int()
 	e.skip, e.blob = r.Int(), readBlob(&r)
 	r.Require(0 <= e.From && e.From < e.To && e.skip >= 0 && e.length() <= e.blob.length-e.skip)

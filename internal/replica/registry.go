@@ -13,6 +13,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/codec"
 	"shoal/internal/fs"
+	"shoal/internal/history"
 	"shoal/internal/keyspace"
 	"shoal/internal/pace"
 	"shoal/internal/txn"
@@ -65,6 +66,9 @@ func replicaKey(top fs.Ino, url string) []byte {
 
 // Schedules returns the replicas that have one.
 func Schedules(ctx context.Context, db *txn.DB) (list []Replica, failure error) {
+	if !db.Has(cluster.Replicas) {
+		return nil, nil
+	}
 	prefix := []byte{keyspace.Replicas}
 	err := db.Scan(ctx, prefix, keyspace.End(prefix), func(key, value []byte) bool {
 		var r Replica
@@ -80,7 +84,7 @@ func Schedules(ctx context.Context, db *txn.DB) (list []Replica, failure error) 
 
 // edit changes a replica's record, and returns it. A malformed one counts as none, so that it can be replaced.
 func (s Source) edit(ctx context.Context, top fs.Ino, url string, change func(*Replica) error) (r Replica, _ error) {
-	if !s.DB.Has(cluster.ChangeMarks) {
+	if !s.DB.Has(cluster.Replicas) {
 		return r, ErrNoFeature
 	}
 	key := replicaKey(top, url)
@@ -187,7 +191,7 @@ func (s Source) Run(ctx context.Context, top fs.Ino, t Target, store Store, o Op
 	if err != nil {
 		return Report{}, err
 	}
-	work := &run{Source: s, Options: o, store: store, top: top}
+	work := &run{Source: s, Options: o, store: store, top: top, newSeries: t.series()}
 	if isScheduled := r.Every > 0 && r.Endpoint == t.Endpoint; isScheduled {
 		work.Keep = cmp.Or(o.Keep, r.Keep)
 		work.onSeries = func(prefix string) error {
@@ -221,18 +225,9 @@ func (s Source) noteOutcome(top fs.Ino, t Target, report Report, failure error) 
 		}
 		r.Failure, r.FailedAt = "", time.Time{}
 		if failure != nil {
-			r.Failure, r.FailedAt = shorten(failure.Error()), s.Session.Now().UTC()
+			r.Failure, r.FailedAt = history.Shorten(failure.Error(), maxFailure), s.Session.Now().UTC()
 		}
 		return nil
 	})
 	return err
-}
-
-// shorten keeps as much of a message as takes maxFailure bytes in JSON.
-func shorten(message string) string {
-	for text := []rune(message); ; text = text[:min(len(text)-1, maxFailure)] {
-		if encoded, _ := json.Marshal(string(text)); len(encoded) <= maxFailure {
-			return string(text)
-		}
-	}
 }

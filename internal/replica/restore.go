@@ -20,6 +20,9 @@ import (
 // ErrNotInCopy means that a copy has no such path.
 var ErrNotInCopy = errors.New("the copy has no such path")
 
+// ErrExpired means that a run has deleted a copy while it was being read.
+var ErrExpired = errors.New("expired meanwhile")
+
 // A Choice says what to read from a store.
 type Choice struct {
 	// Number is that of a copy, or 0 for the newest.
@@ -58,8 +61,10 @@ func Restore(ctx context.Context, files *fs.FS, store Store, c Choice, to string
 	setProject := func(project.Settings) error { return nil }
 	if top == w.Top && dir.Project == 0 {
 		setProject = func(s project.Settings) error {
-			_, err := files.AddProject(ctx, path.Join(path.Dir(to), name), func(current *project.Settings) { *current = s })
-			return err
+			return fs.Insist(ctx, func() error {
+				_, err := files.AddProject(ctx, path.Join(path.Dir(to), name), func(current *project.Settings) { *current = s })
+				return err
+			})
 		}
 	}
 	err = w.makeEntries(ctx, []entry{{schema.NameIn{Dir: dir.Ino, Name: name}, top}})
@@ -73,14 +78,33 @@ func Restore(ctx context.Context, files *fs.FS, store Store, c Choice, to string
 		err = setProject(w.Settings)
 	}
 	if err == nil {
-		_, _, err = files.Rename(ctx, fs.Caller{NeverReplaces: true}, dir.Ino, name, dir.Ino, path.Base(to))
+		err = fs.Insist(ctx, func() error {
+			_, _, err := files.Rename(ctx, fs.Caller{NeverReplaces: true}, dir.Ino, name, dir.Ino, path.Base(to))
+			return err
+		})
 	}
 	if err != nil {
 		cleanup, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupPatience)
 		defer cancel()
-		_, _ = files.RemoveTree(cleanup, fs.Caller{}, dir.Ino, name)
+		leftover := fs.Insist(cleanup, func() error {
+			_, err := files.RemoveTree(cleanup, fs.Caller{}, dir.Ino, name)
+			return ignoring(err, fs.ErrNotFound)
+		})
+		if err = w.unlessExpired(ctx, err); leftover != nil {
+			err = fmt.Errorf("%w (remove the unfinished %q)", err, path.Join(path.Dir(to), name))
+		}
 	}
 	return w.made, err
+}
+
+// unlessExpired keeps a copy that has been deleted while it was read from being called damaged.
+func (w *walk) unlessExpired(ctx context.Context, failure error) error {
+	if errors.Is(failure, ErrDamaged) {
+		if _, err := readManifest(ctx, w.store, finished, w.Number); errors.Is(err, ErrNoCopy) {
+			return fmt.Errorf("copy %d has %w", w.Number, ErrExpired)
+		}
+	}
+	return failure
 }
 
 // Verify reads all that a restore would, and checks it. It needs no cluster.
@@ -102,7 +126,7 @@ func Verify(ctx context.Context, store Store, c Choice) (Copy, error) {
 	if err == nil && top == w.Top && w.made != w.Copy {
 		err = fmt.Errorf("%w: it has %d bytes in %d files, and should have %d in %d", ErrDamaged, w.made.Bytes, w.made.Files, w.Bytes, w.Files)
 	}
-	return w.made, err
+	return w.made, w.unlessExpired(ctx, err)
 }
 
 // openWalk returns the inode that is chosen.
@@ -120,7 +144,7 @@ func openWalk(ctx context.Context, store Store, c Choice) (*walk, fs.Ino, error)
 	for name := range strings.FieldsFuncSeq(path.Clean("/"+c.Path), func(r rune) bool { return r == '/' }) {
 		value, err := w.index.get(ctx, entryKey(ino, name))
 		if err != nil || value == nil {
-			return nil, 0, cmp.Or(err, ErrNotInCopy)
+			return nil, 0, w.unlessExpired(ctx, cmp.Or(err, ErrNotInCopy))
 		}
 		ino = fs.Ino(decodeNumber(value))
 	}

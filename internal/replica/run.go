@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -20,7 +19,7 @@ import (
 var (
 	// ErrOtherProject keeps a mistyped URL from expiring somebody else's copies.
 	ErrOtherProject = errors.New("the URL has the copies of another project; choose another prefix")
-	ErrNoFeature    = errors.New("the cluster lacks the feature change-marks; enable it with 'shoal upgrade'")
+	ErrNoFeature    = errors.New("the cluster lacks the feature replicas; enable it with 'shoal upgrade'")
 	errOvertaken    = errors.New("another run has made a copy meanwhile")
 )
 
@@ -58,6 +57,8 @@ type run struct {
 	Options
 	store Store
 	top   fs.Ino
+	// newSeries is for a store that has no copy yet.
+	newSeries string
 	// onSeries, if not nil, is told how the names of the snapshots start, before one is made.
 	onSeries func(prefix string) error
 	sent     atomic.Int64
@@ -110,11 +111,16 @@ func (r *run) begin(ctx context.Context) (_ *manifest, isResumed bool, _ error) 
 		return slices.ContainsFunc(snapshots, func(s fs.Snapshot) bool { return s.ID == id })
 	}
 	hasBase := last != nil && !r.Full && exists(last.Snapshot)
+	if hasBase {
+		if err := last.spotCheck(ctx, r.store); err != nil {
+			return nil, false, err
+		}
+	}
 	if saved != nil && exists(saved.Snapshot) && (saved.Base == 0 || (hasBase && saved.Base == last.Snapshot)) && !r.Full {
 		return saved, true, nil
 	}
 
-	m := &manifest{Cluster: fmt.Sprint(r.Session.Map().ID), Top: r.top, Series: fmt.Sprintf("%08x", rand.Uint32()), Cursor: new(fs.ChangeCursor)}
+	m := &manifest{Cluster: fmt.Sprint(r.Session.Map().ID), Top: r.top, Series: r.newSeries, Cursor: new(fs.ChangeCursor)}
 	if earlier := cmp.Or(last, saved); earlier != nil {
 		m.Series = earlier.Series
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,23 +18,34 @@ const (
 	schedulePoll = 5 * time.Second
 	// maxRetryPause is the longest that a run which has failed is put off.
 	maxRetryPause = time.Minute
+	// maxRuns bounds a front-end's runs. With only one, a first copy or a store that hangs would hold up the other schedules.
+	maxRuns = 4
 )
 
-// Tend makes the scheduled copies that fall to a front-end, one at a time, until ctx ends. open is Target.Open, but for tests.
+// Tend makes the scheduled copies that fall to a front-end, until ctx ends. open is Target.Open, but for tests.
 func (s Source) Tend(ctx context.Context, clusterKey []byte, open func(Target) (Store, error)) {
+	ctx = pace.InBackground(ctx)
+	var runs sync.WaitGroup
+	defer runs.Wait()
+	running, ended := map[string]bool{}, make(chan string, maxRuns)
 	for pace.Sleep(ctx, schedulePoll) == nil {
+		// This comes first, so that the records are read after those runs have noted their outcomes.
+		for len(ended) > 0 {
+			delete(running, <-ended)
+		}
 		list, _ := Schedules(ctx, s.DB) // Status tells of a cluster that cannot be read.
-		var longestDue *Replica
+		slices.SortStableFunc(list, func(a, b Replica) int { return a.due().Compare(b.due()) })
 		for _, r := range list {
-			if s.isTaken(&r) || r.due().After(s.Session.Now()) || !s.Session.Owns(xxhash.Sum64(replicaKey(r.Top, r.URL))) {
+			key := string(replicaKey(r.Top, r.URL))
+			isDue := !running[key] && !s.isTaken(&r) && !r.due().After(s.Session.Now())
+			if !isDue || len(running) == maxRuns || !s.Session.Owns(xxhash.Sum64String(key)) {
 				continue
 			}
-			if longestDue == nil || r.due().Before(longestDue.due()) {
-				longestDue = &r
-			}
-		}
-		if longestDue != nil {
-			s.runScheduled(ctx, longestDue, clusterKey, open)
+			running[key] = true
+			runs.Go(func() {
+				s.runScheduled(ctx, &r, clusterKey, open)
+				ended <- key
+			})
 		}
 	}
 }
@@ -68,7 +80,10 @@ func (s Source) runScheduled(ctx context.Context, r *Replica, clusterKey []byte,
 	if err != nil {
 		err = errors.Join(err, s.noteOutcome(r.Top, r.Target, Report{}, err))
 	} else {
-		_, err = s.Run(ctx, r.Top, r.Target, store, Options{})
+		var report Report
+		if report, err = s.Run(ctx, r.Top, r.Target, store, Options{}); report.Number != 0 {
+			s.Session.Logger().Info("made a scheduled copy", "url", r.URL, "copy", report.Number, "sent_bytes", report.SentBytes, "expired", report.Expired)
+		}
 	}
 	if err != nil && ctx.Err() == nil {
 		s.Session.Logger().Error("a scheduled copy has failed, and will be tried again", "url", r.URL, "error", err)

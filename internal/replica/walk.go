@@ -248,7 +248,7 @@ func (w *walk) pathOf(ctx context.Context, ino fs.Ino) string {
 	var names []string
 	for ino != w.Top {
 		found, _ := w.index.scan(ctx, kindKey(ino, nameRecord), kindKey(ino, nameRecord+1), 1)
-		if len(found) == 0 || len(found[0].key) <= inodeKeySize+1+8 || len(names) == maxDepth {
+		if len(found) == 0 || len(names) == maxDepth {
 			names = append(names, "...")
 			break
 		}

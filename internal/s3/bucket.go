@@ -14,8 +14,13 @@ import (
 )
 
 const (
-	regionHeader  = "X-Amz-Bucket-Region"
-	bucketMode    = 0o755
+	regionHeader = "X-Amz-Bucket-Region"
+	bucketMode   = 0o755
+
+	// PrivateBucketHeader has CreateBucket make a bucket that only its owner can enter, over either protocol.
+	PrivateBucketHeader = "X-Shoal-Private"
+	privateBucketMode   = 0o700
+
 	maxBucketName = 63
 	maxBuckets    = 10000 // in one page
 )
@@ -60,6 +65,9 @@ func (r *request) createBucket() error {
 		return errInvalidLocation
 	}
 	spec := fs.Spec{Kind: fs.Directory, Attrs: fs.Change{Mode: new(uint32(bucketMode))}, Shared: true}
+	if r.header(PrivateBucketHeader) == "true" {
+		spec.Attrs.Mode, spec.Shared = new(uint32(privateBucketMode)), false
+	}
 	err := errBucketHasGone
 	for err == errBucketHasGone {
 		_, _, err = r.fs.Create(r.ctx, r.caller, fs.Root, r.bucket, spec)

@@ -338,9 +338,9 @@ func TestAScheduleOutlivesItsFrontEndAndSaysWhenItIsBehind(t *testing.T) {
 	})
 }
 
-func TestNoCopyIsMadeWithoutChangeMarks(t *testing.T) {
+func TestNoCopyIsMadeWithoutTheFeature(t *testing.T) {
 	t.Parallel()
-	stack.Run(t, clustertest.Options{Enclosures: 3, Without: []cluster.Feature{cluster.ChangeMarks}}, func(w *stack.World) {
+	stack.Run(t, clustertest.Options{Enclosures: 3, Without: []cluster.Feature{cluster.Replicas}}, func(w *stack.World) {
 		l := &lab{World: w, b: user{w.Start(), root}}
 		l.Must(l.b.addProject("/p", project.Settings{}))
 		l.expectError("a run", errorOf(l.b.replicate(new(replicatest.Store), replica.Options{})), replica.ErrNoFeature)

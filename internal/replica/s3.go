@@ -1,0 +1,170 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"shoal/internal/s3"
+)
+
+const (
+	// requestTimeout bounds a request with its retries. A pack then needs 60 kB/s.
+	requestTimeout = 5 * time.Minute
+	maxAttempts    = 6
+)
+
+var errTooSlow = fmt.Errorf("the store has not answered within %v", requestTimeout)
+
+// Open makes no request.
+func (t Target) Open() (Store, error) {
+	endpoint, err := t.parseEndpoint()
+	if err != nil {
+		return nil, err
+	}
+	isSecure := endpoint.Scheme == "https"
+	transport, err := minio.DefaultTransport(isSecure)
+	if err != nil {
+		return nil, err
+	}
+	transport.MaxIdleConnsPerHost = maxRequests
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{
+		Creds: credentials.NewStaticV4(t.accessKey, t.secretKey, t.sessionToken), Secure: isSecure,
+		Region: t.Region, Transport: privateBuckets{transport}, MaxRetries: maxAttempts,
+	})
+	if err != nil {
+		return nil, err
+	}
+	bucket, prefix, _ := strings.Cut(strings.TrimPrefix(t.URL, "s3://")+"/", "/")
+	return &s3Store{client, bucket, prefix, t}, nil
+}
+
+// privateBuckets asks a second Shoal to keep a bucket that it makes from its NFS users. Other stores ignore the header.
+type privateBuckets struct{ http.RoundTripper }
+
+func (p privateBuckets) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method == http.MethodPut {
+		r = r.Clone(r.Context())
+		r.Header.Set(s3.PrivateBucketHeader, "true")
+	}
+	return p.RoundTripper.RoundTrip(r)
+}
+
+// An s3Store speaks to its target's endpoint alone. The client follows no redirect.
+type s3Store struct {
+	client         *minio.Core
+	bucket, prefix string
+	target         Target
+}
+
+// maxComplaint bounds how much is repeated of what a store has said.
+const maxComplaint = 200
+
+// explain says which request has failed. Every error of the client passes through it, and so loses its secrets.
+func (s *s3Store) explain(ctx context.Context, verb, key string, err error) error {
+	switch refusal := minio.ToErrorResponse(err); {
+	case err == nil:
+		return nil
+	case ctx.Err() != nil:
+		err = context.Cause(ctx)
+	case refusal.Code == minio.NoSuchKey || (refusal.Code == minio.NoSuchBucket && verb != "write"):
+		err = ErrNoKey
+	case refusal.StatusCode == http.StatusPreconditionFailed:
+		err = ErrKeyExists
+	case refusal.StatusCode != 0:
+		err = fmt.Errorf("the store answers %d %.*q", refusal.StatusCode, maxComplaint, s.target.redact(refusal.Code+": "+refusal.Message))
+	default:
+		err = fmt.Errorf("the store does not answer: %.*q", maxComplaint, s.target.redact(err.Error()))
+	}
+	return fmt.Errorf("%s s3://%s/%s%s: %w", verb, s.bucket, s.prefix, key, err)
+}
+
+func (s *s3Store) Put(ctx context.Context, key string, data []byte) error {
+	return s.put(ctx, key, data, minio.PutObjectOptions{})
+}
+
+func (s *s3Store) Create(ctx context.Context, key string, data []byte) error {
+	var o minio.PutObjectOptions
+	o.SetMatchETagExcept("*")
+	return s.put(ctx, key, data, o)
+}
+
+// put makes the bucket if need be.
+func (s *s3Store) put(ctx context.Context, key string, data []byte, o minio.PutObjectOptions) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, requestTimeout, errTooSlow)
+	defer cancel()
+	o.DisableMultipart, o.SendContentMd5, o.DisableContentSha256 = true, true, true
+	put := func() error {
+		_, err := s.client.Client.PutObject(ctx, s.bucket, s.prefix+key, bytes.NewReader(data), int64(len(data)), o)
+		return err
+	}
+	err := put()
+	if minio.ToErrorResponse(err).Code == minio.NoSuchBucket {
+		if refusal := s.client.MakeBucket(ctx, s.bucket, minio.MakeBucketOptions{Region: s.target.Region}); refusal != nil {
+			return s.explain(ctx, "make the bucket for", "", refusal)
+		}
+		err = put()
+	}
+	return s.explain(ctx, "write", key, err)
+}
+
+func (s *s3Store) Get(ctx context.Context, key string, offset, length int64) (data []byte, err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, requestTimeout, errTooSlow)
+	defer cancel()
+	var o minio.GetObjectOptions
+	if length > 0 {
+		if err := o.SetRange(offset, offset+length-1); err != nil {
+			return nil, err
+		}
+	}
+	// The client repeats a request that fails, but not one whose body breaks off.
+	for range maxAttempts {
+		body, _, _, refusal := s.client.GetObject(ctx, s.bucket, s.prefix+key, o)
+		if minio.ToErrorResponse(refusal).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+			return nil, nil
+		}
+		if refusal != nil {
+			return nil, s.explain(ctx, "read", key, refusal)
+		}
+		into := bytes.NewBuffer(make([]byte, 0, length+bytes.MinRead))
+		_, err = into.ReadFrom(io.LimitReader(body, cmp.Or(length, maxManifest)))
+		body.Close()
+		if err == nil {
+			return into.Bytes(), nil
+		}
+	}
+	return nil, s.explain(ctx, "read", key, err)
+}
+
+func (s *s3Store) List(ctx context.Context, prefix string, visit func(string) error) error {
+	// A listing may have any length, so the limit is on each wait for the store.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	patience := time.AfterFunc(requestTimeout, func() { cancel(errTooSlow) })
+	defer patience.Stop()
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + prefix, Recursive: true}) {
+		if object.Err != nil {
+			return ignoring(s.explain(ctx, "list", prefix, object.Err), ErrNoKey)
+		}
+		patience.Stop()
+		if err := visit(strings.TrimPrefix(object.Key, s.prefix)); err != nil {
+			return err
+		}
+		patience.Reset(requestTimeout)
+	}
+	return s.explain(ctx, "list", prefix, ctx.Err()) // The listing ends early without a word.
+}
+
+func (s *s3Store) Delete(ctx context.Context, key string) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, requestTimeout, errTooSlow)
+	defer cancel()
+	return ignoring(s.explain(ctx, "delete", key, s.client.RemoveObject(ctx, s.bucket, s.prefix+key, minio.RemoveObjectOptions{})), ErrNoKey)
+}
