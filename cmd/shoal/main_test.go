@@ -88,6 +88,10 @@ type operator struct {
 
 func startCluster(t *testing.T, shape local.Shape) (*local.Cluster, *operator) {
 	t.Parallel()
+	return startAnotherCluster(t, shape)
+}
+
+func startAnotherCluster(t *testing.T, shape local.Shape) (*local.Cluster, *operator) {
 	c := localtest.Start(t, local.Options{Binary: binary, Shape: shape})
 	return c, &operator{T: t, path: c.Path, file: c.File}
 }

@@ -22,7 +22,7 @@ func TestSnapshotCommands(t *testing.T) {
 	o.refused("of that name", "snapshot", "create", "/corpus", "v1")
 	o.refused("no slash", "snapshot", "create", "/corpus", "a/b")
 
-	_, err := s3.Put(ctx, "corpus", "striped", nil)
+	_, err := s3.Put(ctx, "corpus", "striped", nil, s3client.Field{Name: "x-amz-meta-note", Value: "kept"})
 	o.must(err)
 	o.run("snapshot", "create", "/corpus", "v2")
 	if diff := o.run("snapshot", "diff", "/corpus", "v1", "v2", "--to-send"); diff != "striped\x00" {
@@ -31,6 +31,13 @@ func TestSnapshotCommands(t *testing.T) {
 	if diff := o.run("snapshot", "diff", "/corpus", "v1", "v2"); !strings.HasSuffix(diff, "changed  striped\n") {
 		t.Errorf("snapshot diff: %q", diff)
 	}
+	if diff := o.run("snapshot", "diff", "/corpus", "v1", "v2", "--objects", "--to-remove"); diff != "" {
+		t.Errorf("snapshot diff: %q", diff)
+	}
+	if headers := o.run("snapshot", "headers", "/corpus", "v2"); !strings.Contains(headers, `{"name":"x-amz-meta-note","path":"/corpus/striped","value":"kept"}`) {
+		t.Errorf("snapshot headers: %s", headers)
+	}
+	o.run("snapshot", "check-links", "/corpus", "v2")
 	o.run("snapshot", "delete", "/corpus", "v2")
 	o.refused("no such snapshot", "snapshot", "diff", "/corpus", "v1", "v2")
 	if err := s3.Delete(ctx, "corpus", ".snapshot/v1/striped"); s3client.CodeOf(err) != "AccessDenied" {

@@ -15,6 +15,7 @@ import (
 	"shoal/internal/delay"
 	"shoal/internal/fabric"
 	"shoal/internal/fs"
+	"shoal/internal/replica"
 )
 
 // wholeCluster is 80 front-ends over 24 enclosures, with nothing wrong.
@@ -59,6 +60,15 @@ func delayRequests(e *evidence, frontend int, waiting [delay.Places]int) {
 	e.Peers[frontend].Note = l.note()
 }
 
+func schedule(r replica.Replica) func(*evidence) {
+	return func(e *evidence) {
+		r.Top, r.URL, r.Every = 7, "s3://vault/vision", 80*time.Minute
+		p := fs.Project{Path: "/vision"}
+		p.ID = 7
+		e.contents.projects, e.contents.replicas = []fs.Project{p}, []replica.Replica{r}
+	}
+}
+
 var faults = []struct {
 	name    string
 	inflict func(*evidence)
@@ -67,6 +77,9 @@ var faults = []struct {
 }{
 	{"none", func(*evidence) {}, Healthy, nil},
 	{"a tool has a session", func(e *evidence) { e.Peers[9].Tool, e.Peers[9].Serving = true, false }, Healthy, nil},
+	{"a copy is on time", schedule(replica.Replica{Newest: time.Now().Add(-time.Hour)}), Healthy, nil},
+	{"a copy has failed", schedule(replica.Replica{Newest: time.Now(), Failure: "no room"}), Healthy, []Code{ReplicaFailing}},
+	{"a copy is late", schedule(replica.Replica{Newest: time.Now().Add(-3 * time.Hour), Failure: "no room"}), Healthy, []Code{ReplicaBehind}},
 	{"a front-end is dead", func(e *evidence) { e.Peers[3].Silent = time.Minute }, Healthy, []Code{FrontendDown}},
 	{"a server is dead", func(e *evidence) { e.Enclosures[10].Report.Paths[1] = false }, Degraded, []Code{ServerDown}},
 	{"a server leads elsewhere", func(e *evidence) { e.Enclosures[9].TwoMachines = true }, Degraded, []Code{ServersDisagree}},

@@ -174,3 +174,18 @@ func TestTheMtimeOfAHugeDirectoryCanBeSetWhileOthersCreateThere(t *testing.T) {
 		s.setMtimeAmongCreates()
 	})
 }
+
+func TestABuilderFinishesAHugeDirectoryThatItHasJustFilled(t *testing.T) {
+	play(t, func(s *scene) {
+		s.build("d/ d/f=1 d/g=2 d/h=3")
+		s.a.LimitEntriesMet(2)
+		builder, err := s.a.NewBuilder(s.Context())
+		s.Must(err)
+		defer builder.Close()
+		s.makeBusy("d")
+		s.Must(builder.Finish(s.ino("d"), &fs.Description{Kind: fs.Directory, Mode: 0o755, Mtime: 7}, 0))
+		if got, err := s.b.GetAttr(s.Context(), s.ino("d")); err != nil || got.Mtime != 7 {
+			s.Errorf("its mtime is %v: %v", got.Mtime, err)
+		}
+	})
+}

@@ -19,8 +19,10 @@ import (
 // ErrNoCopy means that a URL has no finished copy, or none of that number.
 var ErrNoCopy = errors.New("there is no such copy")
 
+// Format is the version of a manifest, and of all that it leads to. A build reads every format up to its own.
+const Format = 1
+
 const (
-	format      = 1
 	maxManifest = 256 << 20
 
 	finished   = "copies/"
@@ -82,7 +84,7 @@ func (m *manifest) encode() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(envelope{format, checksum(content), content})
+	return json.Marshal(envelope{Format, checksum(content), content})
 }
 
 func readManifest(ctx context.Context, store Store, prefix string, number uint64) (*manifest, error) {
@@ -96,8 +98,8 @@ func readManifest(ctx context.Context, store Store, prefix string, number uint64
 	}
 	var e envelope
 	var m manifest
-	if json.Unmarshal(stored, &e) == nil && e.Format > format {
-		return nil, fmt.Errorf("%s has format %d, and this build reads %d; use the release that wrote it, or a later one", key, e.Format, format)
+	if json.Unmarshal(stored, &e) == nil && e.Format > Format {
+		return nil, fmt.Errorf("%s has format %d, and this build reads %d; use the release that wrote it, or a later one", key, e.Format, Format)
 	}
 	if e.Checksum != checksum(e.Content) || json.Unmarshal(e.Content, &m) != nil || m.Number != number {
 		return nil, fmt.Errorf("%w: %s has other bytes than were written", ErrDamaged, key)

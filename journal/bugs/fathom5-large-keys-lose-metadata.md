@@ -1,6 +1,6 @@
 # FATHOM5: a backup with rclone dropped the metadata of large keys
 
-**How it showed.** The tester of the operator's tools followed [the recipe](../../docs/backup.md#a-bucket-with-rclone) into a directory and back. Keys of 260 and 520 MiB lost their user metadata and their content type, and both checks passed.
+**How it showed.** The tester of the operator's tools followed [the recipe](../../docs/backup.md) into a directory and back. Keys of 260 and 520 MiB lost their user metadata and their content type, and both checks passed.
 
 **Cause.** From 250 MiB, rclone 1.60 downloads in several streams, and then sets no metadata.
 

@@ -60,7 +60,7 @@
 | `fsck` says "degraded" while an enclosure is away for some seconds | No bug. The map then has that enclosure as silent, its strips cannot be read, and status says "degraded" too. Once it is back, `fsck` is clean. A check that is cut off from it alone, while a front-end runs, waits and is clean. With no front-end, the check is the only session, so what it sees is what the map records. `test/restart`: `FsckSaysDegradedOnlyWhileTheClusterLacksAnEnclosure` |
 | Status speaks of unverified data for over 40 s after the ledgers rot | Not reproduced. In nine rounds under load it was healthy within 8.1 s, with all data right. A failed chore is put off for up to a minute, which would explain it |
 | An old copy of `shoal.fast` alone is refused as too short | It seems to have gone with [FLINT1](flint1-spares-on-a-full-host.md)'s fix, which gives the file its full length at once. One such copy was used without an operator. By reading, one from an earlier build or a full host can still be short |
-| The rclone recipe fails on keys with U+201B, and a copy into a directory loses some user metadata | Both true, and rclone's own. The first fails loudly, and the second passes `rclone check`. [The recipe](../../docs/backup.md#a-bucket-with-rclone) now says so |
+| The rclone recipe fails on keys with U+201B, and a copy into a directory loses some user metadata | Both true, and rclone's own. The first fails loudly, and the second passes `rclone check`. [The recipe](../../docs/backup.md) now says so |
 | In a batch of AIO, an append overwrites another machine's if a later write's ignored offset is the believed end | Seen once. It is one of the batches of [FUSE6](fuse6-flags-of-pwritev2.md) |
 | A write of `io_uring` is given the flags of another call | [SWELL1](swell1-worker-of-io-uring.md), for its workers. The rest is [FUSE6](fuse6-flags-of-pwritev2.md) |
 | After a native mount's create has opened a file that existed (`openExisting`), zeros that are stored through a mapping are taken for padding | [SPUME2](spume2-zeros-after-a-create.md). It needs `cache`, and a file that the mount has seen while it was shorter |
@@ -103,7 +103,7 @@
 | While six drives kept failing writes and reopening, 39 requests got "damaged beyond repair" for data that was whole afterwards | No bug: beyond two drives, a read is promised only an error. It probably has CUDDY7's cause |
 | Until `shoal upgrade`, two moved drives and one old disk of a group can serve the old disk | Fixed: [a copy is waited for with or without the feature](../runs/trials-of-copied-drives.md) |
 | A restore that was begun before `shoal upgrade` can still leave out hard links | The third fix of [THOLE1](thole1-two-restores-share-hard-links.md) |
-| A backup with rclone into a directory does not keep `Expires`, and overwrites an `x-amz-meta-mtime` that it cannot parse | rclone's own. [The recipe](../../docs/backup.md#a-bucket-with-rclone) now says so |
+| A backup with rclone into a directory does not keep `Expires`, and overwrites an `x-amz-meta-mtime` that it cannot parse | rclone's own. [The recipe](../../docs/backup.md) now says so |
 | Before Linux 6.16, a late write-back passes the flush of another file under a lock | No bug. On any kernel, an unlock sends only the pages of its own file, and [the manual](../../docs/locks.md) asks for `msync` on a file beside it |
 | Before Linux 6.6, a native mount forgets a read whose page is being written back, while a WRITE is slow | True by reading: a drop does not wait for that write-back, which would then undo the write. Such reads are now forgotten only after `awaitWriteBacks`. No test shows it, since a newer kernel's drop does wait |
 | Without `cache`, an old size could reach the kernel through `linkat` of a descriptor, and drop dirty mapped pages | No bug. With the reply to the LINK lost, the pages were kept, even with the fix of [HALYARD9](halyard9-resent-link-empties-a-cached-file.md) taken out: the READ that brings a page in also tells the mount the size |

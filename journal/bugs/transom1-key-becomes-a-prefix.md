@@ -3,7 +3,7 @@
 Found by the tester of the fix for [YARD2](yard2-interrupted-backup.md), on real processes. The older recipe, which copied straight into `$BACKUP`, failed in this case too.
 The first form of that fix, which replaced the whole directory, did not.
 
-**How it showed.** A bucket was backed up as [the page](../../docs/backup.md#a-bucket-with-rclone) says. Its key `ckpt` was deleted, and `ckpt/shard0` was put. Every later backup failed with `cp: cannot overwrite non-directory`, until the old name was moved away.
+**How it showed.** A bucket was backed up as [the page](../../docs/backup.md) says. Its key `ckpt` was deleted, and `ckpt/shard0` was put. Every later backup failed with `cp: cannot overwrite non-directory`, until the old name was moved away.
 Other keys reached `$BACKUP`, but the new one was only in `$BACKUP.unfinished-*`.
 
 **Cause.** The backup never deletes, and `cp --recursive --link --force` cannot put a directory in a file's place, or the reverse.

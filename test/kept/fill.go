@@ -254,6 +254,7 @@ func (f *filler) fill() (manifest, error) {
 	f.fillSharedFile(&m)
 	f.fillSnapshots(&m)
 	f.fillChangeMarks(&m)
+	f.fillSchedule("/project", m.Listings)
 	f.fillEndedJob()
 	f.do(func() error { return f.survey(f.ctx, f.root, "", m.Files) })
 	for path, data := range f.written {

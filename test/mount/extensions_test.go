@@ -112,14 +112,10 @@ func theManualsCommandsWork(s scene) {
 	s.requireProgram("setfattr")
 	const script = `
 ../clients/follow ../../docs/mount.md xattrs no-replace fallocate
-NEXT=v1 ../clients/follow ../../docs/backup.md snapshot tar
-setfattr --name user.loss --value 0.2 "$PROJECT/synced/model.pt"
-NEXT=v2 ../clients/follow ../../docs/backup.md snapshot tar untar
-[[ $(getfattr --only-values --name user.loss "$RESTORED"/{run,copied,synced}/model.pt) == 0.310.310.2 ]]
+[[ $(getfattr --only-values --name user.loss "$PROJECT"/{run,copied,synced}/model.pt) == 0.310.310.31 ]]
 [[ $(cat "$PROJECT/claim") == first && $(stat --format %s "$PROJECT/table") == 1048576 ]]`
 	recipe := exec.Command("bash", "-euc", script)
-	recipe.Env = append(os.Environ(), "SHOAL="+s.binary, "CLUSTER="+s.Path, "TOP="+s.path, "DIR="+s.here, "PROJECT="+s.there,
-		"BACKUP="+s.TempDir(), "RESTORED="+s.there+"-restored")
+	recipe.Env = append(os.Environ(), "DIR="+s.here, "PROJECT="+s.there)
 	if out, err := recipe.CombinedOutput(); err != nil {
 		s.Errorf("%v\n%s", err, out)
 	}

@@ -76,32 +76,6 @@ func (s scene) served(procedures string) (sum int) {
 	return sum
 }
 
-func TestTheRecipeForBackingUpOnlyWhatHasChanged(t *testing.T) {
-	s, _ := newDistantScene(t)
-	s.requireProgram("setfattr")
-	s.snapshotCommand("project", "add", "/p")
-	const script = `
-follow() { ../clients/follow ../../docs/backup.md "$@"; }
-(cd "$PROJECT" && mkdir d kind && touch same gone d/f kind/f ./-odd && echo 1 >written)
-mkdir "$PROJECT/labelled" && echo 1 >"$PROJECT/linked" && setfattr --name user.approved --value yes "$PROJECT/labelled"
-NEXT=v1 follow snapshot tar
-(cd "$PROJECT" && rm -r gone kind ./-odd && mv d e && touch -- kind $'--new\nline' && echo 2 >written && ln -s e link)
-ln "$PROJECT"/{linked,e/twin} && setfattr --remove user.approved "$PROJECT/labelled"
-NEXT=v2 follow snapshot tar
-NEXT=v3 follow snapshot tar untar
-diff -r --no-dereference "$PROJECT" "$RESTORED"
-[[ $RESTORED/linked -ef $RESTORED/e/twin && -z $(getfattr --absolute-names "$RESTORED/labelled") ]]
-[[ $(tar --list --file "$BACKUP/v2.tar") != *same* && -z $(tar --list --file "$BACKUP/v3.tar") ]]
-tar --create --file "$BACKUP/v3.tar" --format=posix --pax-option "SCHILY.xattr.user.long:=$(printf %070000d 0)" --directory "$PROJECT" same
-if follow untar; then exit 1; fi # No file system takes that attribute.`
-	recipe := exec.Command("bash", "-euc", script)
-	recipe.Env = append(os.Environ(), "SHOAL="+s.binary, "CLUSTER="+s.Path, "TOP=/p", "PROJECT="+s.there+"/p",
-		"BACKUP="+t.TempDir(), "RESTORED="+t.TempDir())
-	if out, err := recipe.CombinedOutput(); err != nil {
-		t.Errorf("%v\n%s", err, out)
-	}
-}
-
 func TestCpOfALargeFileWritesNoBytes(t *testing.T) {
 	s, _ := newLoneDistantScene(t)
 	const size = 5 << 30 // It takes the kernel several calls.

@@ -301,6 +301,62 @@ func TestDamageToAnyObjectIsFoundAndAFullCopyEndsIt(t *testing.T) {
 	})
 }
 
+func TestARunNoticesThatTheStoreHasLostAPack(t *testing.T) {
+	play(t, func(l *lab) {
+		store := new(replicatest.Store)
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.build("/p", "d/ d/f=1")))
+		l.Must(errors.Join(errorOf(l.b.replicate(store, replica.Options{})), errorOf(l.b.replicate(store, replica.Options{}))))
+		objects := store.Objects()
+		for _, key := range slices.Sorted(maps.Keys(objects)) {
+			if strings.HasPrefix(key, "packs/") {
+				l.Must(store.Delete(l.Context(), key))
+				l.expectError(key, errorOf(l.b.replicate(store, replica.Options{Keep: 1})), replica.ErrDamaged)
+				l.expectError(key, errorOf(l.b.replicas().Prune(l.Context(), l.attr("/p").Ino, store, 1)), replica.ErrDamaged)
+				l.Must(store.Put(l.Context(), key, objects[key]))
+			}
+		}
+		// A store that has been emptied gets a new first copy, and the old one's snapshot goes.
+		store = new(replicatest.Store)
+		l.Must(errorOf(l.b.replicate(store, replica.Options{})))
+		l.expectNoGarbage(store)
+	})
+}
+
+func TestACopyThatExpiresWhileItIsReadIsNotCalledDamaged(t *testing.T) {
+	play(t, func(l *lab) {
+		store := new(replicatest.Store)
+		second := l.withTwoCopies(store)
+		store.Intercept(func(_ bool, key string) (err error) {
+			if strings.HasPrefix(key, "packs/") {
+				store.Intercept(nil)
+				_, err = l.b.replicas().Prune(l.Context(), l.attr("/p").Ino, store, 1)
+			}
+			return err
+		})
+		l.expectError("the restore", errorOf(replica.Restore(l.Context(), l.b.FS, store, replica.Choice{Number: 1}, "/restored")), replica.ErrExpired)
+		l.expectCopy(store, 0, second)
+		l.expectNoGarbage(store)
+	})
+}
+
+func TestAStoreThatHangsHoldsUpNoOtherSchedule(t *testing.T) {
+	play(t, func(l *lab) {
+		clusterKey, stores := []byte("the cluster's key"), map[string]*replicatest.Store{"s3://hung/p": {}, "s3://sound/p": {}}
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.write("/p/f", "1")))
+		l.a.Host.Kill()
+		for _, url := range slices.Sorted(maps.Keys(stores)) {
+			l.Must(l.b.replicas().Schedule(l.Context(), clusterKey, l.attr("/p").Ino, replica.Target{URL: url}, stores[url], time.Hour, 2))
+		}
+		stores["s3://hung/p"].Intercept(func(bool, string) error {
+			<-l.b.Session.Context().Done()
+			return errStoreIsDown
+		})
+		go l.b.replicas().Tend(l.b.Session.Context(), clusterKey, func(t replica.Target) (replica.Store, error) { return stores[t.URL], nil })
+		time.Sleep(30 * time.Second)
+		l.expectCopy(stores["s3://sound/p"], 0, l.portrait("/p"))
+	})
+}
+
 func TestAScheduleOutlivesItsFrontEndAndSaysWhenItIsBehind(t *testing.T) {
 	play(t, func(l *lab) {
 		const every = 20 * time.Second
