@@ -14,7 +14,7 @@ import (
 
 func newHistoryCommand() *cobra.Command {
 	var t target
-	var since time.Duration
+	var since periodFlag
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "history",
@@ -27,10 +27,8 @@ the cluster's key on the machine that ran the command, and is shown only there, 
 		Args:    wantArgs(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var from time.Time
-			if since < 0 {
-				return errors.New("--since cannot be negative")
-			} else if since > 0 {
-				from = time.Now().Add(-since)
+			if since > 0 {
+				from = time.Now().Add(-time.Duration(since))
 			}
 			var shared []history.Record
 			err := t.withStack(cmd, observer, func(ctx context.Context, s *frontend.Stack) (err error) {
@@ -48,7 +46,7 @@ the cluster's key on the machine that ran the command, and is shown only there, 
 		},
 	}
 	t.register(cmd)
-	cmd.Flags().DurationVar(&since, "since", 0, "only the commands of the last `duration`, such as 24h (default all)")
+	cmd.Flags().Var(&since, "since", "only the commands of the last `duration`, such as 24h or 7d")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON, with the error of each command that has failed")
 	return cmd
 }

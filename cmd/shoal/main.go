@@ -67,6 +67,7 @@ func newRootCommand() *cobra.Command {
 		newExportCommand(),
 		newProjectCommand(),
 		newDuCommand(),
+		newFindCommand(),
 		newRmCommand(),
 		newTrashCommand(),
 		newSnapshotCommand(),

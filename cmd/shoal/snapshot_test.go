@@ -61,6 +61,15 @@ func TestSnapshotCommands(t *testing.T) {
 	if held := o.status().Projects; len(held) != 1 || held[0].Path != "/corpus" || held[0].Snapshots == 0 {
 		t.Errorf("status says of the snapshots: %+v", held)
 	}
+	if found := o.run("find", "/corpus/.snapshot/v1", "--name", "*ed", "--larger", "8KiB", "--uid", "0", "--type", "f"); found != "/corpus/.snapshot/v1/striped\n" {
+		t.Errorf("find: %s", found)
+	}
+	if found := o.run("find", "/corpus", "--older", "1d", "--json"); found != "[\n]\n" {
+		t.Errorf("find: %s", found)
+	}
+	if top := o.run("du", "/corpus", "--top", "1", "--by", "file"); !strings.Contains(top, "/corpus/striped") || strings.Contains(top, "inline") {
+		t.Errorf("du: %s", top)
+	}
 	o.refused("has snapshots", "rm", "-r", "/corpus")
 	o.run("snapshot", "delete", "/corpus", "v1")
 	o.refused("no such snapshot", "snapshot", "delete", "/corpus", "v1")
