@@ -108,7 +108,8 @@ func (s *s3Store) put(ctx context.Context, key string, data []byte, o minio.PutO
 	}
 	err := put()
 	if minio.ToErrorResponse(err).Code == minio.NoSuchBucket {
-		if refusal := s.client.MakeBucket(ctx, s.bucket, minio.MakeBucketOptions{Region: s.target.Region}); refusal != nil {
+		refusal := s.client.MakeBucket(ctx, s.bucket, minio.MakeBucketOptions{Region: s.target.Region})
+		if refusal != nil && minio.ToErrorResponse(refusal).Code != minio.BucketAlreadyOwnedByYou {
 			return s.explain(ctx, "make the bucket for", "", refusal)
 		}
 		err = put()
