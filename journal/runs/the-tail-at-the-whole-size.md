@@ -4,3 +4,31 @@
 
 **The question.** [In the last runs](reads-and-mounts-at-the-whole-size.md), the last writer ended 0.7 to 4.3 s after nine in ten, with almost no throughput meanwhile. The table blamed several enclosures.
 What do those last writers wait for: strips, pages, TCP's timers, their front-end, or their own machine? One machine does not show that tail.
+
+**The answer.** Not for enclosures: the table was wrong about that. **The last writers are on slow front-ends,** and each must still save eight small files, one after another.
+
+The build was 58069666 with [a trace](the-tail-at-the-whole-size.patch) of every file's time, and of every call and Op that took over 250 ms. The front-ends had `--behind-balancer`.
+The machines and the job are as before. Four enclosures and five front-ends had over 65% of their busy time withheld. Every answer was right. The run cost 69 core-hours.
+
+| Seconds; the limit is 8.6 over NFS and 7.6 over S3 | NFS 1 | NFS 2 | NFS 3 | S3 |
+|---|---|---|---|---|
+| Shards: half, 90%, last | 9.0, 10.4, 12.0 | 9.1, 10.4, 13.6 | 9.0, 10.6, 12.4 | 9.7, 11.6, **32.3** |
+| Writers, with their small files | 10.9, 11.6, 13.4 | 11.0, 11.7, 14.2 | 10.8, 11.6, 13.4 | 10.8, 12.4, 33.5 |
+| The stall, with the benchmark's barrier and the manifest | 14.1 | 14.6 | 14.3 | **33.9** |
+| The last strip that took over 1.4 s, but for those of one slow front-end | 8.9 | 9.6 | 8.5 | |
+
+So a stall of 14.3 s over NFS is made of:
+
+| s | |
+|---|---|
+| 8.3 | The bytes, at the bare relay's rate |
+| 2.2 | Until 90% of the shards are saved. Parity and holes account for about 1.4 |
+| 1.1 | Eight small files in series. One takes 300 to 390 ms while bytes flow, 90 to 150 at the end, and 40 on an idle cluster |
+| 1.8 to 2.5 | The clients of front-ends whose hosts withheld 30 to 78% |
+| 0.4 to 0.9 | The barrier and the manifest |
+
+- **Front-ends that had shed their clients looked idle,** and kept those that others shed. In the second round one turned slow at 9.9 s, and dropped its clients only at 12.9. The last of them then ended on three whose hosts withheld 61 to 71%.
+- **One PUT took 32 s,** when all other writers had ended by 14.7. A client's log shows a time-out after 10 s of silence from a front-end whose host withheld 76%. The front-ends' trace of that round was not kept.
+- **Restores took 2.3 to 3.2 times their limit.** They waited for slow client machines, whose readers were shed from one front-end to the next: 11,641 requests were sent again in three rounds.
+
+**A wrong guess:** that TCP's timers made the tail. One segment in 2,000 was sent again, and no connection backed off more than three times.
