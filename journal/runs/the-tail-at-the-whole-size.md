@@ -32,3 +32,8 @@ So a stall of 14.3 s over NFS is made of:
 - **Restores took 2.3 to 3.2 times their limit.** They waited for slow client machines, whose readers were shed from one front-end to the next: 11,641 requests were sent again in three rounds.
 
 **A wrong guess:** that TCP's timers made the tail. One segment in 2,000 was sent again, and no connection backed off more than three times.
+
+## The first three seconds
+
+**The question.** The saves reached 5.9 GB/s, against the relay's 6.3. But their first three seconds moved only 1.1, 3.0 and 5.0 GB, while over 2,000 requests waited for admission. That loses 1.5 s.
+In virtual time, stretching the gate sooner halves that. Does it on the machines, does a higher floor, and what does either cost the samples?
