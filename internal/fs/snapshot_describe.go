@@ -2,6 +2,7 @@ package fs
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"math"
@@ -31,6 +32,22 @@ type Description struct {
 
 // MtimeAt returns the mtime that a snapshot shows which was made at a time.
 func (d *Description) MtimeAt(created Time) Time { return max(d.Mtime, min(created, d.LastMtime)) }
+
+// AsNew returns what a page has said of some inodes that are new, for a caller that has kept only their numbers.
+func (c *Changes) AsNew(ctx context.Context, inos []Ino) ([]InodeChange, error) {
+	inodes, err := c.to.readInodes(ctx, inos)
+	if err = cmp.Or(c.Confirm(ctx), translate(err)); err != nil {
+		return nil, err
+	}
+	changes := make([]InodeChange, len(inos))
+	for i, n := range inodes {
+		if !n.Exists() {
+			return nil, dangling(inos[i])
+		}
+		changes[i] = InodeChange{Attr: n.AttrAt(c.to.Created), IsNew: true, after: n}
+	}
+	return changes, nil
+}
 
 // Describe returns an inode as the second snapshot has it.
 func (c *Changes) Describe(ctx context.Context, change *InodeChange) (d Description, err error) {

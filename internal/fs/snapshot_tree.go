@@ -40,7 +40,7 @@ func (t *pastTree) realm() Realm { return Realm{Project: t.Project, Dir: t.Proje
 
 // readInodes takes sorted numbers.
 func (t *pastTree) readInodes(ctx context.Context, inos []Ino) ([]schema.Inode, error) {
-	batches, err := parallel.Map(slices.Collect(slices.Chunk(inos, inodesAtOnce)), maxWalkers, func(batch []Ino) ([]schema.Inode, error) {
+	batches, err := parallel.Map(slices.Collect(slices.Chunk(inos, pastInodesAtOnce)), maxWalkers, func(batch []Ino) ([]schema.Inode, error) {
 		return readInodes(t.f.db.View(t.asOf(ctx)), batch)
 	})
 	return slices.Concat(batches...), err
@@ -201,3 +201,7 @@ func attributesDiffer(a, b *schema.Inode, from, to Snapshot) bool {
 	sameFile := a.Size == b.Size && a.BaseSize == b.BaseSize && a.AttrAt(from.Created).Mtime == b.AttrAt(to.Created).Mtime
 	return !sameRights || !sameLabel || a.Xattrs != b.Xattrs || (a.Kind != Directory && !sameFile)
 }
+
+// pastInodesAtOnce is small because a snapshot's leaves are fetched into the hints. Those of all the
+// walkers must fit into a tool's at once, even if each has only one of the inodes, or they are fetched again one by one.
+const pastInodesAtOnce = 128

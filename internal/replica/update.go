@@ -15,8 +15,11 @@ import (
 
 // An update makes one copy, by applying changes to the index of the last.
 //
-// It saves its progress between any two batches, with the cursor of the page that it is working on.
-// So part of a page may be applied twice, and every step is such that this does no harm.
+// New files are told of in the order of their names' hashes, and so a page of them touches as many leaves as it has files.
+// An update therefore gathers many pages into a round, and goes through the index once for each round, in order.
+//
+// It saves its progress between any two batches, with the cursor at which its round began.
+// So part of a round may be applied twice, and every step is such that this does no harm.
 type update struct {
 	store   Store
 	changes *fs.Changes
@@ -35,12 +38,14 @@ type Limits struct {
 	PackSize, NodeSize int
 	// Batch bounds the records, or the inodes, that are worked on together.
 	Batch int
+	// Round is about how many names are sorted together.
+	Round int
 	// An update saves its progress so often, and once its index holds so many bytes in memory.
 	SaveEvery time.Duration
 	MaxHeld   int64
 }
 
-var defaultLimits = Limits{PackSize: 16 << 20, NodeSize: 16 << 10, Batch: 4096, SaveEvery: time.Minute, MaxHeld: 96 << 20}
+var defaultLimits = Limits{PackSize: 16 << 20, NodeSize: 16 << 10, Batch: 4096, Round: 1 << 19, SaveEvery: time.Minute, MaxHeld: 96 << 20}
 
 const (
 	// maxBatchBytes bounds the data between two chances to save, unless one file has more.
@@ -62,20 +67,15 @@ func (u *update) run(ctx context.Context) error {
 	if err := u.forgetEarlierDeaths(ctx); err != nil {
 		return err
 	}
-	for {
-		page, err := u.changes.Next(ctx, *u.Cursor)
+	for isLast := false; !isLast; {
+		r, err := u.gatherRound(ctx)
 		if err == nil {
-			err = u.copyInodes(ctx, page.Inodes)
-		}
-		if err == nil {
-			err = u.applyNames(ctx, page.Names)
+			err = u.applyRound(ctx, r)
 		}
 		if err != nil {
 			return err
 		}
-		if u.Cursor = &page.Next; page.End {
-			break
-		}
+		u.Cursor, isLast = &r.next, r.isLast
 	}
 	if err := u.removeOrphans(ctx); err != nil {
 		return err
@@ -332,8 +332,62 @@ func (u *update) punch(ctx context.Context, file fs.Ino, hole fs.ByteRange) erro
 	return nil
 }
 
-func (u *update) applyNames(ctx context.Context, names []fs.NameChange) error {
-	var edits []record
+// A round is what is left to do for some pages of changes.
+type round struct {
+	// newInodes are read again when their turn comes, since their numbers take a hundredth of the memory.
+	newInodes []fs.Ino
+	edits     []record
+	next      fs.ChangeCursor
+	isLast    bool
+}
+
+// gatherRound copies the inodes that are not new, which come in order anyway.
+func (u *update) gatherRound(ctx context.Context) (r round, _ error) {
+	for r.next = *u.Cursor; !r.isLast && len(r.edits) < 2*u.limits.Round; {
+		page, err := u.changes.Next(ctx, r.next)
+		if err != nil {
+			return r, err
+		}
+		r.next, r.isLast = page.Next, page.End
+		var changed []fs.InodeChange
+		for _, c := range page.Inodes {
+			if c.IsNew {
+				r.newInodes = append(r.newInodes, c.Ino)
+			} else {
+				changed = append(changed, c)
+			}
+		}
+		if err := u.copyInodes(ctx, changed); err != nil {
+			return r, err
+		}
+		r.edits = appendEdits(r.edits, page.Names)
+	}
+	slices.Sort(r.newInodes)
+	r.newInodes = slices.Compact(r.newInodes)
+	sortRecords(r.edits)
+	return r, nil
+}
+
+// applyRound enters each inode just before the names that lead to it, which lie in the same leaf.
+func (u *update) applyRound(ctx context.Context, r round) error {
+	for inos := range slices.Chunk(r.newInodes, u.limits.Batch) {
+		changes, err := u.changes.AsNew(ctx, inos)
+		if err == nil {
+			err = u.copyInodes(ctx, changes)
+		}
+		if err != nil {
+			return err
+		}
+		due, _ := slices.BinarySearchFunc(r.edits, inodeKey(inos[len(inos)-1]+1), func(e record, key string) int { return cmp.Compare(e.key, key) })
+		if err := u.applyInBatches(ctx, r.edits[:due]); err != nil {
+			return err
+		}
+		r.edits = r.edits[due:]
+	}
+	return u.applyInBatches(ctx, r.edits)
+}
+
+func appendEdits(edits []record, names []fs.NameChange) []record {
 	for _, n := range names {
 		entry := record{key: entryKey(n.Dir, n.Name)}
 		if n.Before != 0 {
@@ -345,8 +399,11 @@ func (u *update) applyNames(ctx context.Context, names []fs.NameChange) error {
 		}
 		edits = append(edits, entry)
 	}
-	sortRecords(edits)
-	for batch := range slices.Chunk(edits, u.limits.Batch) {
+	return edits
+}
+
+func (u *update) applyInBatches(ctx context.Context, sorted []record) error {
+	for batch := range slices.Chunk(sorted, u.limits.Batch) {
 		if err := u.apply(ctx, batch); err != nil {
 			return err
 		}

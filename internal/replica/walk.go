@@ -64,8 +64,6 @@ type directory struct {
 }
 
 const (
-	// batchesPerRound is how many batches of entries are sorted together.
-	batchesPerRound = 32
 	// maxFetched bounds the bytes that are read together for small files, and readAhead those for one large file.
 	maxFetched, readAhead = 64 << 20, 16 << 20
 	// These bound the inodes that are being made at once.
@@ -102,7 +100,7 @@ func (w *walk) nextEntries(ctx context.Context) (entries []entry, filled []*dire
 	if err := w.index.prefetch(ctx, keys); err != nil {
 		return nil, nil, err
 	}
-	for room := batchesPerRound * w.limits.Batch; room > 0 && len(filled) < len(keys); {
+	for room := w.limits.Round; room > 0 && len(filled) < len(keys); {
 		d := w.unfilled[len(w.unfilled)-1]
 		found, err := w.index.scan(ctx, d.next, kindKey(d.ino, entryRecord+1), room)
 		if err != nil {

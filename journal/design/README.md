@@ -58,7 +58,9 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [fabric-transport](fabric-transport.md) | How bytes get from a front-end to a drive |
 | [map](map.md) | A Paxos register on passive witnesses, the policy, and sessions |
 | [change-marks](change-marks.md) | A diff that reads only what has changed, and cannot miss a change |
-| [replication](replication.md) | Copies of a project in any S3 store. Built and tested, but [only a patch](replication.patch) |
+| [replication](replication.md) | Copies of a project in any S3 store, and their restore |
+| [history](history.md) | A record of who ran each command, which never stops one |
+| [find](find.md) | Searching a tree in rounds that are sorted by inode |
 | [cuts](cuts.md) | The instant of a snapshot, made with two epochs and no coordinator |
 | [snapshots](snapshots.md) | Which versions snapshots and clones keep, who frees the rest, and how clients reach them |
 | [mutation](mutation.md) | One way to change names and extents, which no operation can go round |

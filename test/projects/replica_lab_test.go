@@ -17,7 +17,7 @@ import (
 var (
 	vault = replica.Target{URL: "s3://vault/p", Endpoint: "http://vault"}
 	// tinyLimits give a few files a deep index, many packs, and a save after every batch.
-	tinyLimits = replica.Limits{PackSize: 8 << 10, NodeSize: 300, Batch: 3, MaxHeld: 2000}
+	tinyLimits = replica.Limits{PackSize: 8 << 10, NodeSize: 300, Batch: 3, Round: 4, MaxHeld: 2000}
 )
 
 func (u user) replicas() replica.Source {
