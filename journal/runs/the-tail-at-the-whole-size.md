@@ -37,3 +37,21 @@ So a stall of 14.3 s over NFS is made of:
 
 **The question.** The saves reached 5.9 GB/s, against the relay's 6.3. But their first three seconds moved only 1.1, 3.0 and 5.0 GB, while over 2,000 requests waited for admission. That loses 1.5 s.
 In virtual time, stretching the gate sooner halves that. Does it on the machines, does a higher floor, and what does either cost the samples?
+
+**The answer** is too noisy to be sure of: perhaps 0.5 s for the earlier stretch, and 0.8 with a floor of 16 turns as well. But the run showed something worse, **a round of 24 s whenever one enclosure's disk crawled.**
+
+One cluster on 128 other machines changed its settings between rounds, which had no restore. The job passed its deadline in the tenth round, so it printed no table, and neither the limit nor the samples' times are known. It cost 104 core-hours.
+
+| Seconds | Round | Shards: 10%, half, 90% | Stall |
+|---|---|---|---|
+| As it was | 3 | 6.3, 9.2, 11.1 | 14.3 |
+| | 8 | 5.8, 8.8, 11.0 | 14.6 |
+| The gate stretches once a stripe has taken twice as long as its median strip | 1 | 6.5, 9.2, 10.5 | 13.9 |
+| | 4 | 6.1, 15.0, 21.5 | **24.8** |
+| | 6 | 5.5, 8.4, 10.2 | 15.0 |
+| A floor of 16 turns | 2 | 6.8, 9.9, 19.8 | **24.1** |
+| | 9 | 8.1, 11.2, 13.9 | 19.2 |
+| Both | 5 | 5.1, 8.6, 13.3 | 17.2 |
+| | 7 | 4.9, 7.9, 9.5 | 12.3 |
+
+In rounds 2 and 4, one enclosure had two to six cores waiting for its disk for over 10 s, and its traffic fell to a tenth. In round 2 the checkpoint stood still for 7 s, with 644 requests waiting to store and about 900 for pages.
