@@ -1,6 +1,6 @@
 # A CI that is quick, and repeats
 
-*2027-01-10. In use.* The tests in virtual time run from one queue, a process to each, beside those that keep real time. All but those under the race detector repeat exactly.
+*2027-01-10. In use.* The tests in virtual time run from one queue, a process to each, beside those that keep real time. They repeat exactly, also under the race detector.
 
 **The problem.** CI took 40 minutes, and could fail on a commit that had just passed. Both kinds of failure had found real bugs, at 1 run in 130 and 1 in 540, but by luck and at the worst moment.
 The review of 25d8cf4e counted the work at about 13,500 CPU-seconds, which is seven minutes of 32 cores. The rest was waiting:
@@ -34,6 +34,24 @@ but fewer would change what is tested. Formatting (3%), decoding the map (4%) an
 
 **The price.** A fixed order hides the rare bugs that chance used to find. So other orders run outside the gate, with `-seed`: 7 passed, without the simulation's three largest tests, the pairs and the layouts. And a host that rations a virtual machine as a whole
 ignores the idle priority, so [there](../bugs/ci2-a-busy-host.md) the check `virtual` should run by itself.
+
+## The race suite
+
+At first it kept Go's own scheduler and two threads, so it did not repeat. Two of its tests then failed a run that had passed just before. Each showed a real fault:
+
+| Test | Failed | The cause |
+|---|---|---|
+| `AReaderHasABadBlockRepaired` | About 15% of runs | An open segment on a rotten drive was always verified after 1.26 s. The test passed only if it looked before the map had the blame. It now takes 0.26 s |
+| `FabricBytesStayNearTheMinimum` | 19 runs of 120 took needless detours, and fetched up to 1.11 times their bytes | A read of one block takes a round trip, which was taken for the link's speed. A wait is now thought to be at most four times what has been seen. The worst of 300 runs fetches 1.03 |
+
+The detector compares clocks, and needs no second thread. So that suite now runs on the edited runtime too. The old way remains as `-suites threads`, outside the gate, since only it can interleave two goroutines that do not block.
+
+**Up to 72% of its time went to a leak in Go 1.26's compiler.** A promoted method that ends in a jump pushes a frame on the detector's stack, and nothing pops it. Every hit in a cache of pages calls one.
+The detector hashes the whole stack for each new goroutine, so long tests were quadratic. `test/spread` now takes that one call out of its binaries.
+`DiffsAgreeWithReadingEverything` fell from about 330 s of CPU to 53, and `NothingButDeletesSpendsTheReserve` from about 900 to 396.
+
+An overlay may not replace a module's file. A copy of the module would have a new path in each run, and so spoil the build cache, and a mended compiler must be built first.
+The first two guesses were wrong: that recovered panics leaked the frames, and then that it was a type of ours which embeds a session.
 
 ## Sweeps that caught nothing
 

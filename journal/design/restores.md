@@ -38,7 +38,7 @@ A flat stripe is padded by 3% at 22+2, and by 1.5 to 6.5% with masks. Its read i
 So stripes are flat only while they skip one enclosure or more on average. The holes then cost more than the padding, and have the segment repacked into tall stripes after an hour.
 
 The choice of strips uses the estimate that writes have: the session's bytes on their way from an enclosure, times what a byte last took.
-Any other read may decode too, if it gains four times and 50 ms. All of them draw on one allowance of 12% of the bytes served, and long reads leave half of what is saved to samples.
+Any other read may decode too, if it gains four times and 50 ms, by estimates of [at most four times what has been seen](quick-ci.md#the-race-suite). All of them draw on one allowance of 12% of the bytes served, and long reads leave half of what is saved to samples.
 
 ## What each part gains
 
