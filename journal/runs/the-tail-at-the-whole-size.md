@@ -55,3 +55,8 @@ One cluster on 128 other machines changed its settings between rounds, which had
 | | 7 | 4.9, 7.9, 9.5 | 12.3 |
 
 In rounds 2 and 4, one enclosure had two to six cores waiting for its disk for over 10 s, and its traffic fell to a tenth. In round 2 the checkpoint stood still for 7 s, with 644 requests waiting to store and about 900 for pages.
+
+## With the cures
+
+**The question.** Front-ends that are short of CPU now stand aside, a crawling disk is avoided within three seconds, the gate stretches sooner, shared pages are updated in a pipeline, and mounts take half the CPU.
+Do the tail, the restores and the files a second improve where hosts withhold the CPU? Is a sound enclosure ever avoided?
