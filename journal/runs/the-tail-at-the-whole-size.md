@@ -60,3 +60,31 @@ In rounds 2 and 4, one enclosure had two to six cores waiting for its disk for o
 
 **The question.** Front-ends that are short of CPU now stand aside, a crawling disk is avoided within three seconds, the gate stretches sooner, shared pages are updated in a pipeline, and mounts take half the CPU.
 Do the tail, the restores and the files a second improve where hosts withhold the CPU? Is a sound enclosure ever avoided?
+
+**The answer.** They do. **Six saves took 1.2 to 1.5 times the limit,** and no enclosure was avoided. The tail over S3 is half a second. No disk crawled, so that cure was not tried.
+
+These were 128 other machines, which were steadier than the first: one to three enclosures, and up to two front-ends, had over 65% withheld. **No older build ran on them.** The build merged 1186d4e3, 1dfe6deb, dc474cb2, 2fa2a092 and ee6c7c66, with the trace.
+Over NFS and S3 the benchmark played a balancer that checks `/healthz` (`--balanced`), and waited 60 s for a silent front-end, as Linux and boto3 do, where earlier runs waited 10.
+Each pair of rounds is one job, on one cluster. Every answer was right. The run cost 73 core-hours.
+
+| Save | Stall, s | Limit | Of it | Writers: half, 90%, last | Why the last were last | Samples' p99, s | Restore, s; limit 6.9 to 7.2 |
+|---|---|---|---|---|---|---|---|
+| NFS | 11.4 | 8.8 | 1.3 | 9.7, 10.2, 11.0 | Larger shards, and then their small files | 0.29 | 9.9 |
+| | 12.0 | | 1.4 | 9.3, 9.8, 11.8 | A client machine whose host withheld 58% | 0.22 | 11.3 |
+| S3 | 10.8 | 9.0 | 1.2 | 9.5, 10.2, 10.7 | Waiting for several enclosures | 0.30 | 11.2 |
+| | 11.0 | | 1.2 | 9.4, 10.2, 10.9 | The same | 0.36 | 11.9 |
+| 192 mounts | 13.4 | 8.8 | 1.5 | 10.4, 10.9, 13.0 | The same | 2.7 | 11.5 |
+| | 13.6 | | 1.5 | 10.5, 10.9, 13.2 | The same | 0.76 | 13.7 |
+
+| Up to the 90%, over NFS | Computing | Kernel, sending | Tunnels and other | On disk | Idle | Withheld |
+|---|---|---|---|---|---|---|
+| Enclosures | 5% | 15-16% | 19% | 5% | 42-44% | 12-13% |
+| Front-ends | 6% | 7-8% | 20% | 0 | 61-62% | 5% |
+| Clients | 4% | 7% | 20-21% | 0 | 60-63% | 6-8% |
+
+Requests waited for data 60 to 63% of the time, for admission 21%, and for metadata 14 to 16%. The save reached its full rate in its second second.
+A small file took 141 to 151 ms, where it had taken about 200. The NFS job sent 1,070 requests again, as front-ends stood aside or shed, and the S3 job 100.
+Eight mounts took 52 s of CPU for two rounds, where they had taken 54 for one.
+
+A storm over NFS made 24,300 files a second in one directory, and deleted 20,100. They were listed in 4.4 s over NFS and 5.1 over S3. A checkpoint's delete took 5.2 s over NFS, and 9.7 through mounts.
+Three times, a front-end could not reach one enclosure for over 2 s, and turned its clients away. That was not traced.
