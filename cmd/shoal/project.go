@@ -94,7 +94,7 @@ func newProjectListCommand(t *target) *cobra.Command {
 		Args:  wantArgs(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return t.withStack(cmd, observer, func(ctx context.Context, s *frontend.Stack) error {
-				projects, err := s.FS.Projects(ctx)
+				projects, err := s.FS.SurveyedProjects(ctx)
 				if err != nil {
 					return err
 				}

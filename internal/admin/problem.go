@@ -55,6 +55,7 @@ const (
 	UpgradeUnfinished   Code = "UPGRADE_UNFINISHED"
 	ProjectCounting     Code = "PROJECT_COUNTING"
 	ProjectHoldsTooMuch Code = "PROJECT_HOLDS_TOO_MUCH"
+	ProjectTooManyFiles Code = "PROJECT_TOO_MANY_FILES"
 	SessionsLow         Code = "SESSIONS_LOW"
 )
 
@@ -96,6 +97,7 @@ var nextSteps = map[Code]string{
 	UpgradeUnfinished:   "Restart the other nodes with the new build, one at a time. Then run 'shoal upgrade'.",
 	ProjectCounting:     "Nothing: the front-ends finish the count if 'shoal project add' was interrupted.",
 	ProjectHoldsTooMuch: "Let their writers go on with 'shoal trash empty', 'shoal snapshot delete' or 'shoal project add --held-limit'.",
+	ProjectTooManyFiles: "Have their teams delete files, empty their trash, delete their snapshots, or raise their quotas with 'shoal project add --quota'.",
 	SessionsLow:         "Stop whatever keeps restarting. Once they are gone nothing can join: read the runbook.",
 }
 

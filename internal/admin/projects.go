@@ -14,7 +14,7 @@ import (
 
 func readProjects(ctx context.Context, files *fs.FS) []fs.Project {
 	// Damage to a project's directories is for fsck to find. It must not hide the state of the data.
-	projects, _ := files.Projects(ctx)
+	projects, _ := files.SurveyedProjects(ctx)
 	return projects
 }
 
@@ -23,6 +23,7 @@ type ProjectReport struct {
 	Path string `json:"path"`
 	project.Usage
 	fs.SnapshotUsage
+	fs.MetadataShare
 	Quota        int64   `json:"quota"`
 	HeldBytes    int64   `json:"held_bytes"`
 	HeldLimit    int64   `json:"held_limit"`
@@ -38,7 +39,7 @@ type ProjectReport struct {
 // ReportProject describes a project to an operator.
 func ReportProject(p fs.Project) ProjectReport {
 	return ProjectReport{
-		Path: p.Path, Usage: p.Usage, SnapshotUsage: p.SnapshotUsage, State: stateOfProject(p), id: p.ID,
+		Path: p.Path, Usage: p.Usage, SnapshotUsage: p.SnapshotUsage, MetadataShare: p.Metadata, State: stateOfProject(p), id: p.ID,
 		Quota: p.Quota, HeldBytes: p.HeldBytes(), HeldLimit: p.MaxHeld(), TrashSeconds: p.Trash.Seconds(),
 		Weight: cmp.Or(p.Weight, project.DefaultWeight), Bandwidth: p.BytesPerSecond, Operations: p.OperationsPerSecond,
 	}
@@ -54,6 +55,8 @@ func stateOfProject(p fs.Project) string {
 		return "over quota"
 	case p.HoldsTooMuch():
 		return "holds too much"
+	case p.Metadata.IsHigh():
+		return "too many files"
 	}
 	return "ok"
 }
@@ -62,7 +65,7 @@ func (a *assessment) judgeProjects() {
 	if a.contents == nil {
 		return
 	}
-	var counting, holding []string
+	var counting, holding, crowded []string
 	for _, p := range a.contents.projects {
 		a.Projects = append(a.Projects, ReportProject(p))
 		name := strconv.Quote(p.Path) // Users choose names.
@@ -72,10 +75,14 @@ func (a *assessment) judgeProjects() {
 		if p.HoldsTooMuch() && !p.Removed {
 			holding = append(holding, name)
 		}
+		if p.Metadata.IsHigh() && !p.Removed {
+			crowded = append(crowded, name)
+		}
 	}
 	slices.SortStableFunc(a.Projects, func(p, q ProjectReport) int { return cmp.Compare(q.HeldBytes, p.HeldBytes) })
 	a.reportAll(ProjectCounting, Notice, "projects are counting their files, so their quotas are not in force yet: %s", counting)
 	a.reportAll(ProjectHoldsTooMuch, Notice, "projects hold as much deleted data as they may: %s", holding)
+	a.reportAll(ProjectTooManyFiles, Notice, "projects are at or near their limits on metadata, at which they can only read and delete: %s", crowded)
 }
 
 // describeHeld says, a line each, what holds deleted data and what frees it. It names the

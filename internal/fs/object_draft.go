@@ -45,13 +45,18 @@ func (d *Draft) Discard() {
 // Each block is shown to observe (if not nil) in order, on a goroutine of its
 // own, so that hashing overlaps reading; all calls end before Stage returns.
 func (f *FS) Stage(ctx context.Context, r io.Reader, size int64, observe func([]byte)) (*Draft, error) {
+	return f.StageFor(ctx, DraftCharge{}, r, size, observe)
+}
+
+// StageFor is Stage for content that counts towards a project's quota while it comes.
+func (f *FS) StageFor(ctx context.Context, charge DraftCharge, r io.Reader, size int64, observe func([]byte)) (*Draft, error) {
 	if observe == nil {
 		observe = func([]byte) {}
 	}
 	if size < 0 {
 		size = MaxFileSize
 	}
-	d := &Draft{f: f, pendingInode: pendingInode{ino: f.newIno(Regular)}}
+	d := &Draft{f: f, pendingInode: pendingInode{ino: f.newIno(Regular), account: f.openAccount(charge)}}
 	p := &admit.Pass{Uploads: f.uploads, Writes: &f.writes.Gate, Left: size}
 	defer p.Close()
 	first, err := f.receive(ctx, r, size, p)
@@ -260,8 +265,12 @@ func (d *Draft) publish(ctx context.Context, batch []pendingData) error {
 	if !d.written.Exists() { // extents without an inode would be swept away
 		err = d.f.writePending(ctx, &d.pendingInode, schema.Inode{Attr: Attr{Ino: d.ino, Kind: Regular}})
 	}
+	var inode []schema.Record
 	if err == nil {
-		err = d.f.putAll(ctx, d.records(batch))
+		inode, err = d.count(batch)
+	}
+	if err == nil {
+		err = d.f.putAll(ctx, append(inode, d.records(batch)...))
 	}
 	for _, one := range batch {
 		d.f.settle(one, err == nil)

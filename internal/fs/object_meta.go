@@ -45,6 +45,9 @@ func (f *FS) editMeta(ctx context.Context, c Caller, bucket, key string, edit fu
 			return ErrHardLinked
 		}
 		f.grow(tx)
+		if len(meta) > len(old) {
+			tx.Refuse(f.withinQuota(n.Project))
+		}
 		rewriteOverflow(tx, n.Ino, old, meta)
 		if n.Kind == Directory {
 			mergeInode(tx, n.Ino, func(n *schema.Inode) error {

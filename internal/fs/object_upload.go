@@ -211,7 +211,10 @@ func uploadEdit(id Ino, edit func(*schema.Inode) error) txn.Edit {
 func (f *FS) PutPart(ctx context.Context, c Caller, bucket, key string, id Ino, number int, d *Draft, tag []byte) (Part, error) {
 	ctx = f.begin(ctx, c)
 	_, upload, err := f.findUpload(ctx, c, bucket, key, id)
-	if err = cmp.Or(err, Label{Tag: tag}.check(), f.withinQuota(upload.Project)); err != nil {
+	if err = cmp.Or(err, Label{Tag: tag}.check()); err != nil {
+		return Part{}, err
+	}
+	if err := f.withinQuota(upload.Project); err != nil && !d.account.isAdmittedTo(upload.Project) {
 		return Part{}, err
 	}
 	if upload.Project == 0 {

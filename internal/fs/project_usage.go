@@ -141,12 +141,12 @@ func (f *FS) withinQuota(id Ino) error {
 // ErrHeldLimit is the ErrQuota that deleting more files would not end.
 var ErrHeldLimit = fmt.Errorf("%w for what its trash, snapshots and open deleted files hold", ErrQuota)
 
-// withinHeldLimit is the part of withinQuota that applies to overwrites too, since a snapshot keeps what those replace.
+// withinHeldLimit is the part of withinQuota that applies to overwrites too, since a snapshot keeps what those replace, and each leaves records.
 func (f *FS) withinHeldLimit(id Ino) error {
 	if id != 0 && f.ledger.Recall(project.ID(id)).HoldsTooMuch() {
 		return ErrHeldLimit
 	}
-	return nil
+	return f.withinMetadataLimit(id)
 }
 
 // mayAdd applies the quota to a new inode. An upload may always be completed,

@@ -251,6 +251,7 @@ func (f *FS) showingOf(ctx context.Context, s Snapshot, ino Ino) (showing, error
 	if n.Is(schema.Completed) {
 		n, err = f.readInode(ctx, n.Parent)
 	}
-	isReachable := !n.Is(schema.IsUpload) && n.MayBeNamedIn(s.Project)
+	isCountedDraft := n.IsDraft() && n.Project != 0
+	isReachable := !n.Is(schema.IsUpload) && !isCountedDraft && n.MayBeNamedIn(s.Project)
 	return showing{isReachable: isReachable, isOwn: n.Project == s.Project}, ignoring(err, ErrStale)
 }

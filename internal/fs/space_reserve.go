@@ -50,7 +50,7 @@ func (f *FS) Usage(ctx context.Context) (Usage, error) {
 	f.tight.Store(used >= limit)
 	f.onlyDeletes.Store(used >= int64(float64(total)*clearingLimit))
 	f.noGuards.Store(used >= int64(float64(total)*guardLimit))
-	if f.noLocks.Load() {
+	if f.noLocks.Load() || len(f.census.highShares()) > 0 { // A project at its limit must get room back for what it deletes.
 		f.db.SetPacking(true)
 	} else if used <= int64(float64(total)*packedLimit) {
 		f.db.SetPacking(false)
@@ -66,6 +66,7 @@ func (f *FS) Usage(ctx context.Context) (Usage, error) {
 		Files: limit * cell.Size / bytesPerFile, FreeFiles: max(0, limit-used) * cell.Size / bytesPerFile,
 	}
 	f.room.note(u, f.now())
+	f.census.due.Store(&u)
 	return u, nil
 }
 

@@ -86,6 +86,7 @@ var translations = []struct {
 	{fs.ErrTooLarge, apiError{400, "EntityTooLarge", "The object is too large."}},
 	{fs.ErrNoSpace, apiError{507, "InsufficientStorage", "The cluster is full. Nothing was stored; reads and deletes still work."}},
 	{fs.ErrHeldLimit, apiError{403, "QuotaExceeded", "The project's trash, snapshots and open deleted files hold as much as they may. Nothing was stored; ask an operator to free some."}},
+	{fs.ErrMetadataLimit, apiError{403, "QuotaExceeded", "The project has too many files for its quota, and the cluster's room for them is running out. Nothing was stored; reads and deletes still work."}},
 	{fs.ErrQuota, apiError{403, "QuotaExceeded", "The project has reached its quota. Nothing was stored; reads and deletes still work."}},
 	{fs.ErrTooOld, apiError{503, "SlowDown", "The request was held up, and something newer has been written. Send it again if it is still wanted."}},
 	{fs.ErrNoSnapshot, apiError{404, "NoSuchKey", "The snapshot does not exist, does not have that directory, or has been made again since the listing began."}},

@@ -32,14 +32,3 @@ func TestAPutThatWasSignedLongAgoUndoesNothing(t *testing.T) {
 	replyOf(r.a.client.Do(held))
 	r.wantContent("k", "new")
 }
-
-func TestNoTagIsAddedAtTheQuota(t *testing.T) {
-	openbug.OnRequest(t, "ROOM8", `tagging: got 200, want QuotaExceeded`)
-	r := newRig(t)
-	must(r.a.fs.AddProject(t.Context(), "/bucket", func(s *project.Settings) { s.Quota = 1 << 20 }))
-	r.put("k", random(2<<20))
-	must(0, r.a.fs.Ledger().Recount(t.Context()))
-	must(r.a.fs.RefreshProjects(t.Context()))
-	const tags = "<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>"
-	r.want("QuotaExceeded", r.do(r.a, "PUT", "/bucket/k?tagging", tags))
-}

@@ -53,6 +53,8 @@ type request struct {
 	lookedAtAttempt time.Time
 
 	lookout *lookout // until an upload has its body
+	// targetProject is that of where its content will go. A copy's source may be in another.
+	targetProject fs.ProjectNote
 
 	hasRun    bool // it was let in, and its operation was begun
 	responded bool

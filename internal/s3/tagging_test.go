@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"shoal/internal/fs"
+	"shoal/internal/project"
 )
 
 // tagging makes a document of tags that are given as KEY=VALUE.
@@ -186,4 +187,14 @@ func TestALifecycleRuleIsKeptExactlyOrRefused(t *testing.T) {
 	}
 	r.want("204", r.do(r.a, "DELETE", "/bucket?lifecycle", ""))
 	r.want("NoSuchLifecycleConfiguration", r.do(r.b, "GET", "/bucket?lifecycle", ""))
+}
+
+func TestNoTagIsAddedAtTheQuota(t *testing.T) {
+	r := newRig(t)
+	must(r.a.fs.AddProject(t.Context(), "/bucket", func(s *project.Settings) { s.Quota = 1 << 20 }))
+	r.put("k", random(2<<20))
+	must(0, r.a.fs.Ledger().Recount(t.Context()))
+	must(r.a.fs.RefreshProjects(t.Context()))
+	const tags = "<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>"
+	r.want("QuotaExceeded", r.do(r.a, "PUT", "/bucket/k?tagging", tags))
 }

@@ -32,7 +32,12 @@ func (r *request) findUpload() (fs.Upload, error) {
 	if err != nil {
 		return fs.Upload{}, err
 	}
-	return r.fs.Upload(r.ctx, r.caller, r.bucket, r.key, ino)
+	var u fs.Upload
+	err = r.lookAtTarget(func(c fs.Caller) (err error) {
+		u, err = r.fs.Upload(r.ctx, c, r.bucket, r.key, ino)
+		return err
+	})
+	return u, err
 }
 
 func (r *request) partNumber() (int, error) {

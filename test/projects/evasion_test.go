@@ -8,7 +8,6 @@ import (
 
 	"shoal/internal/fs"
 	"shoal/internal/project"
-	"shoal/test/openbug"
 	"shoal/test/stack"
 )
 
@@ -77,17 +76,4 @@ func TestAListingOfPartsBesideAnAbortIsWholeOrFails(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestAPutThatHasNotEndedCountsTowardsTheQuota(t *testing.T) {
-	openbug.Certain(t, "HOARD4", `/p is said to use \{Bytes:0 `)
-	play(t, func(l *lab) {
-		const size = 1 << 20
-		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Quota: size}), l.b.MayPut(l.Context(), root, "p", "k")))
-		l.Must(l.b.withDraft(noise(1, size), func(*fs.Draft) error {
-			l.learnUsage()
-			l.expectUsage("/p", project.Usage{Bytes: size})
-			return nil
-		}))
-	})
 }

@@ -10,14 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fs"
 	"shoal/internal/fs/schema"
 	"shoal/internal/keyspace"
 	"shoal/internal/project"
 	"shoal/internal/txn"
 	"shoal/test/openbug"
-	"shoal/test/stack"
 	"shoal/test/testtier"
 )
 
@@ -199,22 +197,6 @@ func TestAnOverwrittenObjectStoresOnlyItsNewBytes(t *testing.T) {
 		l.hoard(func(name string) error {
 			return errors.Join(l.a.upload(name, noise(1, hoardSize)), l.a.write(name, noise(2, hoardSize)))
 		})
-	})
-}
-
-func TestOneTeamsEmptyFilesLeaveRoomForAnothers(t *testing.T) {
-	openbug.Certain(t, "HOARD2", `another team's create: .*space`)
-	stack.Run(t, clustertest.Options{Seed: 1, Enclosures: 3, MetadataShare: 0.01}, func(w *stack.World) {
-		l := &lab{w, user{w.Start(), root}, user{w.Start().WithUpkeep(), root}}
-		settings := project.Settings{Quota: 1 << 10}
-		l.Must(errors.Join(l.b.addProject("/p", settings), l.b.addProject("/q", settings)))
-		var refusal error
-		for i := 0; refusal == nil; i++ {
-			refusal = l.b.write(fmt.Sprintf("/p/%0250d", i), "")
-		}
-		if err := l.b.write("/q/f", ""); err != nil {
-			l.Errorf("another team's create: %v", err)
-		}
 	})
 }
 

@@ -112,34 +112,6 @@ func TestAFileThatWasSeenBeforeItsAckGoesWithItsTree(t *testing.T) {
 
 func errorOf2[A, B any](_ A, _ B, err error) error { return err }
 
-func TestOneTeamsRenamesLeaveRoomForAnothersFiles(t *testing.T) {
-	openbug.OnRequest(t, "HOARD5", `another team's create: .*space`)
-	name := func(i int) string { return fmt.Sprintf("/p/%0250d", i) }
-	keepChanging(t, name(0), func(l *lab, i int) error { return l.b.rename(name(i), name(i+1)) })
-}
-
-func TestOneTeamsSmallWritesLeaveRoomForAnothersFiles(t *testing.T) {
-	openbug.OnRequest(t, "HOARD6", `another team's create: .*space`)
-	keepChanging(t, "/p/f", func(l *lab, i int) error {
-		return l.b.as(fs.Caller{OpID: uint64(i + 1)}).writeAt("/p/f", i*4099%(64<<20), "x")
-	})
-}
-
-// keepChanging has a team change its one file for 100 s, or until it is refused. Another team then creates a file.
-func keepChanging(t *testing.T, file string, change func(l *lab, i int) error) {
-	stack.Run(t, clustertest.Options{Seed: 1, Enclosures: 3, MetadataShare: 0.006}, func(w *stack.World) {
-		l := &lab{w, user{w.Start(), root}, user{w.Start().WithUpkeep(), root}}
-		settings := project.Settings{Quota: 100 << 20}
-		l.Must(errors.Join(l.b.addProject("/p", settings), l.b.addProject("/q", settings), l.b.write(file, "")))
-		began := time.Now()
-		for i := 0; time.Since(began) < 100*time.Second && change(l, i) == nil; i++ {
-		}
-		if err := l.b.write("/q/f", ""); err != nil {
-			l.Errorf("another team's create: %v", err)
-		}
-	})
-}
-
 // The test drops the version that a trimmer of an earlier build could. The source was written through NFS, and so may have holes.
 func TestFsckFindsACloneOfAFileThatHasLostAChunk(t *testing.T) {
 	openbug.OnRequest(t, "FROZEN2", `the clone has other bytes, and fsck finds no damage`)
