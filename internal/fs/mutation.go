@@ -109,7 +109,7 @@ func (m *mutation) runDelete(body func() error) error {
 func (m *mutation) attempt(tx *txn.Tx, body func() error) error {
 	m.mutationAttempt = mutationAttempt{Tx: tx}
 	if err := body(); err != nil {
-		return ignoring(err, errAlreadyDone)
+		return m.paceRefusal(ignoring(err, errAlreadyDone))
 	}
 	return m.touchDirs()
 }

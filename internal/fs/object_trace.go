@@ -66,6 +66,9 @@ func (f *FS) slotForTrace(ctx context.Context, tx *txn.Tx, c Caller, t trail, p 
 		// An rmdir may have looked here already, and would drop the stamp unseen.
 		return nil, prerequisite(func() error { return ignoring(f.reprieve(ctx, dir), ErrStale) })
 	}
+	if err := f.paceTracesIn(d.Project); err != nil {
+		return nil, err
+	}
 	if t.reaches(p) {
 		return f.getSlot(tx, dir, p.name), nil
 	}

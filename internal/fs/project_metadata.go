@@ -1,11 +1,16 @@
 package fs
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"shoal/internal/fs/schema"
 	"shoal/internal/keyspace"
@@ -51,6 +56,8 @@ func (s MetadataShare) isBeyondLimit() bool { return s.Part > s.Limit }
 type census struct {
 	high atomic.Pointer[map[Ino]MetadataShare]
 	due  atomic.Pointer[Usage] // the latest, until it has been surveyed
+	// traces paces the answers that change nothing, in all the projects that are beyond their limits.
+	traces atomic.Pointer[rate.Limiter]
 
 	surveying sync.Mutex
 	owners    []Ino // of the records that were drawn, the oldest first
@@ -70,6 +77,41 @@ func (f *FS) withinMetadataLimit(id Ino) error {
 	}
 	return nil
 }
+
+// paceTraces is for an answer that changes nothing, and so leaves a trace: see txn/trace.go. A team that
+// is refused, and goes on to other names, could fill the metadata with those. It is told to try again instead.
+func (f *FS) paceTraces() error {
+	if traces := f.census.traces.Load(); traces != nil && !f.tight.Load() && !traces.Allow() {
+		return ErrTooOld
+	}
+	return nil
+}
+
+func (f *FS) paceTracesIn(id Ino) error {
+	if f.withinMetadataLimit(id) == nil {
+		return nil
+	}
+	return f.paceTraces()
+}
+
+// paceRefusal is paceTraces for the outcome of a transaction that has opened names.
+func (m *mutation) paceRefusal(err error) error {
+	mayRestOnMissingName := errors.Is(err, ErrNotFound) || errors.Is(err, ErrCrossProject)
+	if !mayRestOnMissingName || len(m.dirs) == 0 || !m.WouldLeaveTrace() {
+		return err
+	}
+	return cmp.Or(m.f.paceTracesIn(m.dirs[len(m.dirs)-1].Project), err)
+}
+
+// allowTraces lets the traces of all front-ends take about a quarter of the room that is free.
+func (f *FS) allowTraces(u *Usage) {
+	const burst = 16
+	perSecond := rate.Limit(float64(u.FreeFiles) / 4 / txn.StampLifetime.Seconds() / float64(f.countSessions()))
+	f.census.traces.CompareAndSwap(nil, rate.NewLimiter(perSecond, burst))
+	f.census.traces.Load().SetLimit(perSecond)
+}
+
+func (f *FS) countSessions() int { return max(len(f.session.Map().Sessions), 1) }
 
 // SurveyMetadata finds the projects that have much of the metadata, if Usage has been called since it last did.
 // It reads nothing while no project can have that much, or while the session knows of no quota.
@@ -92,6 +134,7 @@ func (f *FS) SurveyMetadata(ctx context.Context) error {
 		c.high.Store(nil)
 		return nil
 	}
+	f.allowTraces(u)
 	if err := f.renewSample(ctx); err != nil {
 		return translate(err)
 	}
@@ -112,8 +155,7 @@ func (f *FS) SurveyMetadata(ctx context.Context) error {
 
 func (f *FS) renewSample(ctx context.Context) error {
 	c := &f.census
-	sessions := max(len(f.session.Map().Sessions), 1)
-	pages, err := f.db.Cells().Sample(ctx, max(sampleSize-len(c.owners), sampleSize/sessions, leastDraws))
+	pages, err := f.db.Cells().Sample(ctx, max(sampleSize-len(c.owners), sampleSize/f.countSessions(), leastDraws))
 	if err != nil {
 		return err
 	}
@@ -200,12 +242,18 @@ func (f *FS) SurveyedProjects(ctx context.Context) ([]Project, error) {
 	if err != nil || !slices.ContainsFunc(projects, func(p Project) bool { return p.Quota > 0 }) {
 		return projects, err
 	}
-	// A page that is out of reach must not keep an operator from seeing the rest.
-	if f.measureIfDue(ctx) == nil {
-		_ = f.SurveyMetadata(ctx)
-	}
+	f.surveyIfPossible(ctx)
 	for i, p := range projects {
 		projects[i].Metadata = f.census.highShares()[Ino(p.ID)]
 	}
 	return projects, nil
+}
+
+// surveyIfPossible gives up soon, since a page that is out of reach must not hold up the caller's own work.
+func (f *FS) surveyIfPossible(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	if f.measureIfDue(ctx) == nil {
+		_ = f.SurveyMetadata(ctx)
+	}
 }

@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -133,7 +134,7 @@ func scanInodes(ctx context.Context, scan project.Scanner, s project.Span, visit
 // withinQuota answers from memory, which upkeep renews every few seconds.
 func (f *FS) withinQuota(id Ino) error {
 	if id != 0 && f.ledger.Recall(project.ID(id)).IsOverQuota() {
-		return ErrQuota
+		return cmp.Or(f.withinMetadataLimit(id), ErrQuota)
 	}
 	return f.withinHeldLimit(id)
 }
@@ -144,7 +145,7 @@ var ErrHeldLimit = fmt.Errorf("%w for what its trash, snapshots and open deleted
 // withinHeldLimit is the part of withinQuota that applies to overwrites too, since a snapshot keeps what those replace, and each leaves records.
 func (f *FS) withinHeldLimit(id Ino) error {
 	if id != 0 && f.ledger.Recall(project.ID(id)).HoldsTooMuch() {
-		return ErrHeldLimit
+		return cmp.Or(f.withinMetadataLimit(id), ErrHeldLimit)
 	}
 	return f.withinMetadataLimit(id)
 }
@@ -349,6 +350,7 @@ func (f *FS) keepAccounts(ctx context.Context) (stop func()) {
 		for pace.Sleep(ctx, project.RefreshPeriod) == nil {
 			if f.ledger.RecountDue(ctx) == nil {
 				_, _ = f.RefreshProjects(ctx)
+				f.surveyIfPossible(ctx)
 			}
 		}
 	})

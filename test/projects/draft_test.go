@@ -1,6 +1,8 @@
 package projects
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"testing"
 	"time"
@@ -79,5 +81,50 @@ func TestOpenPutsAreCutShortFarBeyondTheQuota(t *testing.T) {
 		time.Sleep(time.Second)
 		l.learnUsage()
 		l.expectUsage("/p", project.Usage{})
+	})
+}
+
+func TestASnapshotNeitherShowsNorHoldsAnOpenPut(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Quota: 1 << 30}), l.b.snapshot("/p", "before")))
+		l.learnUsage()
+		kept, broken := l.openPut("kept"), l.openPut("broken")
+		l.send(kept)
+		l.send(broken)
+		l.Must(l.b.snapshot("/p", "during"))
+		l.Must(kept.end())
+		broken.body.CloseWithError(io.ErrUnexpectedEOF)
+		l.expectError("the broken PUT", <-broken.ended, io.ErrUnexpectedEOF)
+		time.Sleep(10 * time.Second)
+		l.Must(l.b.snapshot("/p", "after"))
+
+		l.checkDiff("before", "during")
+		l.checkDiff("during", "after")
+		l.expectContents(l.b, "/p/.snapshot/during", contents{})
+		l.expectContents(l.b, "/p/.snapshot/after", contents{"kept": string(make([]byte, putBlock))})
+		time.Sleep(10 * time.Second)
+		if projects, err := l.b.Projects(l.Context()); err != nil || projects[0].SnapshotBytes != 0 {
+			l.Errorf("the projects are %+v (%v)", projects, err)
+		}
+		l.expectClean()
+	})
+}
+
+func TestTheOpenPutOfADeadFrontEndStopsCounting(t *testing.T) {
+	play(t, func(l *lab) {
+		l.Must(l.b.addProject("/p", project.Settings{Quota: putBlock / 4}))
+		l.learnUsage()
+		put := l.openPut("k")
+		l.send(put)
+		l.b.Host.Kill()
+		put.end()
+		l.b = user{l.Start().WithUpkeep(), root}
+		l.Within(5*time.Minute, func() error {
+			if u := l.usage("/p"); u != (project.Usage{}) {
+				return fmt.Errorf("the project uses %+v", u)
+			}
+			return nil
+		})
+		l.expectClean()
 	})
 }

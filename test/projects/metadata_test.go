@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/admin"
 	"shoal/internal/cluster/clustertest"
 	"shoal/internal/fs"
 	"shoal/internal/project"
@@ -35,41 +36,113 @@ func untilRefused(change func(i int) error) (made int, refusal error) {
 	}
 }
 
+func (l *lab) fillWithFiles(dir string) (made int) {
+	l.Helper()
+	made, refusal := untilRefused(func(i int) error { return l.b.write(longName(dir, i), "") })
+	l.expectError("the last create in "+dir, refusal, fs.ErrMetadataLimit)
+	return made
+}
+
+func (l *lab) expectRoomForAnotherTeam() {
+	l.Helper()
+	u, err := l.b.Usage(l.Context())
+	l.Must(err)
+	l.Logf("there is room for %d files of %d", u.FreeFiles, u.Files)
+	if err := l.b.write("/q/f", ""); err != nil {
+		l.Errorf("another team's create: %v", err)
+	}
+}
+
 func TestOneTeamCannotFillTheMetadata(t *testing.T) {
 	first := longName("/p", 0)
 	for name, change := range map[string]func(l *lab, i int) error{
 		"empty files": func(l *lab, i int) error { return l.b.write(longName("/p", i+1), "") },
-		"directories": func(l *lab, i int) error { return l.b.build("/p", longName("", i+1)[1:]+"/") },
+		"directories": func(l *lab, i int) error { return l.b.mkdir(longName("/p", i+1), 0o755) },
 		"links":       func(l *lab, i int) error { return l.b.link(first, longName("/p", i+1)) },
 		"renames":     func(l *lab, i int) error { return l.b.rename(longName("/p", i), longName("/p", i+1)) },
+		"uploads":     func(l *lab, i int) error { return errorOf(l.b.startUpload(longName(longName("/p", 1), i))) },
+		"clones":      func(l *lab, i int) error { return l.b.clone(first, longName("/p", i+1), false) },
 		"small writes": func(l *lab, i int) error {
 			return l.b.as(fs.Caller{OpID: uint64(i + 1)}).writeAt(first, i*4099%(64<<20), "x")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if name == "small writes" {
+			if name != "empty files" {
 				testtier.Long(t)
 			}
 			withLittleMetadata(t, 100<<20, func(l *lab) {
 				l.Must(l.b.write(first, ""))
 				made, refusal := untilRefused(func(i int) error { return change(l, i) })
-				u, err := l.b.Usage(l.Context())
-				l.Must(err)
-				l.Logf("%d changes left room for %d files of %d", made, u.FreeFiles, u.Files)
+				l.Logf("%d changes were made", made)
 				l.expectError("the team's change", refusal, fs.ErrMetadataLimit)
-				if err := l.b.write("/q/f", ""); err != nil {
-					l.Errorf("another team's create: %v", err)
-				}
+				l.expectRoomForAnotherTeam()
 			})
 		})
 	}
 }
 
-func TestATeamThatHasTooMuchMetadataCanDeleteAndThenGoOn(t *testing.T) {
+// Each refusal leaves a trace on its name, and so does the delete of a name that is not there.
+func TestATeamThatIsRefusedCannotFillTheMetadataByGoingOn(t *testing.T) {
+	for name, change := range map[string]func(u user, path string) error{
+		"creates": func(u user, path string) error { return u.write(path, "") },
+		"removes": user.remove,
+		"deletes": user.deleteKey,
+	} {
+		t.Run(name, func(t *testing.T) {
+			withLittleMetadata(t, 100<<20, func(l *lab) {
+				made := l.fillWithFiles("/p")
+				for i := range 2000 {
+					change(l.b, longName("/p", made+i))
+					time.Sleep(5 * time.Millisecond)
+				}
+				l.expectRoomForAnotherTeam()
+			})
+		})
+	}
+}
+
+func TestTheFilesThatOnlyASnapshotHoldsCountAsMetadata(t *testing.T) {
+	testtier.Long(t)
+	const files = 200
+	withLittleMetadata(t, 100<<20, func(l *lab) {
+		_, refusal := untilRefused(func(round int) error {
+			dir := fmt.Sprint("/p/", round)
+			err := l.b.mkdir(dir, 0o755)
+			for i := 0; i < files && err == nil; i++ {
+				err = l.b.write(longName(dir, i), "")
+				time.Sleep(5 * time.Millisecond)
+			}
+			if err != nil {
+				return err
+			}
+			defer time.Sleep(10 * time.Second) // Deleted files linger for a while.
+			return errors.Join(l.b.snapshot("/p", fmt.Sprint("s", round)), l.b.removeTree(dir), l.b.finishRemovals())
+		})
+		l.expectError("the team's create", refusal, fs.ErrMetadataLimit)
+		l.expectRoomForAnotherTeam()
+	})
+}
+
+func TestAnOperatorSeesWhoHasTooManyFiles(t *testing.T) {
 	withLittleMetadata(t, 1<<20, func(l *lab) {
-		made, refusal := untilRefused(func(i int) error { return l.b.write(longName("/p", i), "") })
-		l.expectError("the first team's create", refusal, fs.ErrMetadataLimit)
-		_, refusal = untilRefused(func(i int) error {
+		l.fillWithFiles("/p")
+		projects, err := l.a.SurveyedProjects(l.Context()) // It does no upkeep, like a tool.
+		l.Must(err)
+		p, q := admin.ReportProject(projects[0]), admin.ReportProject(projects[1])
+		if p.State != "too many files" || p.Part < 0.5 || q.State != "ok" || q.IsHigh() {
+			l.Errorf("the projects are %+v and %+v", p, q)
+		}
+
+		l.Must(l.b.addProject("/p", project.Settings{Quota: 1 << 50}))
+		l.Within(10*time.Second, func() error { return l.b.write("/p/again", "") })
+	})
+}
+
+func TestATeamThatHasTooMuchMetadataCanDeleteAndThenGoOn(t *testing.T) {
+	testtier.Long(t)
+	withLittleMetadata(t, 1<<20, func(l *lab) {
+		made := l.fillWithFiles("/p")
+		_, refusal := untilRefused(func(i int) error {
 			time.Sleep(20 * time.Millisecond) // What is left of so small a cluster could go between two surveys.
 			return l.b.write(longName("/q", i), "")
 		})
@@ -78,8 +151,7 @@ func TestATeamThatHasTooMuchMetadataCanDeleteAndThenGoOn(t *testing.T) {
 		for i := range made / 2 {
 			l.Must(l.b.remove(longName("/p", i)))
 		}
-		t0 := time.Now()
-		l.Within(10*time.Minute, func() error { err := l.b.write("/p/again", ""); if err == nil || time.Since(t0) > 599*time.Second { u, _ := l.b.Usage(l.Context()); l.Logf("DBG %v made %d %v %+v", time.Since(t0), made, err, u)}; return err })
+		l.Within(10*time.Minute, func() error { return l.b.write("/p/again", "") })
 	})
 }
 
