@@ -60,15 +60,15 @@ networks keep theirs. A client is judged by the narrowest network that holds it.
 	f := cmd.Flags()
 	f.StringSliceVar(&networks, "network", nil, "`CIDR` of the clients that may mount; repeat for more")
 	// --read-only keeps these clients from changing anything; there is no gain to measure. It is off because
-	// jobs write to most exports. Turn it on for a corpus. No journal entry covers it; see docs/nfs.md.
+	// jobs write to most exports. Turn it on for a corpus. See journal/design/unmeasured-switches.md.
 	f.BoolVar(&readOnly, "read-only", false, "refuse every change")
 	// --no-root-squash lets a client's root read and change every file; there is no gain to measure. It is off
 	// because root on any client would have that power. Turn it on only for machines that administer the files
-	// or back them up. No journal entry covers it; see docs/nfs.md.
+	// or back them up. See journal/design/unmeasured-switches.md.
 	f.BoolVar(&trustRoot, "no-root-squash", false, "let a client's root be root, not nobody")
 	// --any-port admits mounts that are not root's, and balancers; there is no gain to measure. It is off
 	// because any user of a client could pose as any other. Turn it on only where all those users are trusted,
-	// or a balancer controls access. No journal entry covers it; see docs/nfs.md and docs/deploying.md.
+	// or a balancer controls access. See journal/design/unmeasured-switches.md.
 	f.BoolVar(&anyPort, "any-port", false, "admit source ports above 1023; any user of a client can then pose as any other")
 	// --secret-file keeps out clients that share an address with trusted ones; there is no gain to measure. It is off
 	// because only the native mount can give a secret. Turn it on for Kubernetes' volumes. See

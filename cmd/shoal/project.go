@@ -77,9 +77,9 @@ only then does the command return. A setting that is not named stays as it is.`,
 		},
 	}
 	f := cmd.Flags()
-	// --quota keeps one project from filling the cluster. It is off because no size suits every project. Turn
+	// --quota keeps one project from filling the cluster, or its metadata. It is off because no size suits every project. Turn
 	// it on where teams share the space. A project with a quota and a trash cost checkpoints 1.5% more
-	// operations; the quota alone was not measured. See journal/design/usage.md.
+	// operations; the quota alone was not measured. See journal/design/usage.md and metadata-quotas.md.
 	f.Var(&quota, "quota", "refuse writers once the project holds this much, or none")
 	settings.register(cmd)
 	f.BoolVar(&asJSON, "json", false, "print JSON")

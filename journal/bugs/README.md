@@ -56,11 +56,8 @@ CREATE1 has no entry, and is told in [that of its design](../design/creates-outs
 | `fs` | [SNAP7](snap7-linked-files-held-for-nobody.md) | Hard-linked files and clones that snapshots held counted for the wrong project, or for none | SNAP7 |
 | `project` | [BUCKET10, BUCKET13, HOARD3, ROOM4, PUB9](bucket10-ways-round-a-quota.md) | Four ways led round a quota, and it refused a change that added nothing | BUCKET10 |
 | `project` | [HOARD1](hoard1-overwritten-base.md) | Truncated objects, slices of clones and overwritten clones held far more than they counted for | HOARD1 |
-| `project` | [HOARD2, HOARD5, HOARD6](hoard2-number-of-files.md) | No quota limits the number of files, so one team can fill the metadata | HOARD2, HOARD5, HOARD6 |
-| `project` | [HOARD4](hoard4-puts-that-have-not-ended.md) | PUTs that have not ended count towards no quota | HOARD4 |
 | `project` | [LOG22](log22-files-held-now-and-then.md) | Removed files that are held only now and then escape a quota. It is open | LOG22 |
 | `project` | [LOG39](log39-quota-with-many-front-ends.md) | Beyond about 150 front-ends, a quota takes over 10 s to bite. It is open | LOG39 |
-| `project` | [ROOM8](room8-links-at-the-quota.md) | A project that was over its quota could go on making hard links | ROOM8 |
 | `project` | [SEXTANT3](sextant3-slow-put-refused-at-its-end.md) | Under a limit of bandwidth, a large PUT was refused at its end, and so was every retry. Part of it is open | SEXTANT3 |
 | `nfs` | [EDGE8](edge8-one-name-behind-a-balancer.md) | Behind a balancer, machines with one host name held the same exclusive lock | EDGE8 |
 | `nfs` | [EXPORT8](export8-truncation-skipped-behind-a-balancer.md) | Behind a balancer, `O_TRUNC` was skipped, and the old tail stayed | EXPORT8 |
@@ -406,6 +403,9 @@ These were fixed, or shown to be [beyond any server](../../docs/promises.md#what
 | [ADMIN4](admin4-file-leaves-its-project.md) | A file stopped counting when its name outside the project was renamed |
 | [ADMIN7](admin7-upload-before-its-project.md) | An upload that was begun before `project add` had no quota |
 | [AUDIT10](audit10-link-during-adoption.md) | While `project add` ran, a hard link within the tree failed with EXDEV |
+| [HOARD2, HOARD5, HOARD6](hoard2-number-of-files.md) | No quota limited the number of files, so one team could fill the metadata |
+| [HOARD4](hoard4-puts-that-have-not-ended.md) | PUTs that had not ended counted towards no quota |
+| [ROOM8](room8-links-at-the-quota.md) | A project that was over its quota could go on making hard links, and adding tags |
 | [AUDIT11](audit11-extend-after-a-move.md) | A file that was moved into a full project could be extended past its quota |
 | [BUCKET2 to BUCKET4](bucket2-limits-and-turns.md) | Parts escaped a limit of rate, and a limited project held up the listings and completions of others |
 | [FATHOM3](fathom3-truncating-create-at-the-quota.md) | At its project's quota, a CREATE that would truncate a file got `NFS3ERR_DQUOT` |

@@ -135,7 +135,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [top](top.md) | Who is busy, over all front-ends, when they never talk to each other |
 | [fair-sharing](fair-sharing.md) | Turns by job on a busy front-end, and limits that hold over all of them |
 | [memory-of-limited-projects](memory-of-limited-projects.md) | A project at its limit gets only a part of each share, and every client's bound follows what is free |
-| [metadata-quotas](metadata-quotas.md) | Keeping one project from filling the metadata, by drawing records at random. It is only a patch |
+| [metadata-quotas](metadata-quotas.md) | Keeping one project from filling the metadata, by drawing records at random |
 | [upgrades](upgrades.md) | Why a protocol version only adds verbs, and formats change by features |
 | [format-floor](format-floor.md) | Retiring the features of 25d8cf4e: what is migrated, what is still read, and how nodes and pages can be replaced |
 | [capacity](capacity.md) | Counting only the space that can be written |

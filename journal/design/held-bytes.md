@@ -28,7 +28,6 @@ For a sparse file or a clone that is too much, for that minute.
 
 - Files with names in two projects that only other projects' snapshots hold: [SNAP7](../bugs/snap7-linked-files-held-for-nobody.md).
 - The first bytes of an overwritten clone, or object of parts: [HOARD1](../bugs/hoard1-overwritten-base.md).
-- The number of files: [HOARD2](../bugs/hoard2-number-of-files.md).
 - A client that holds its files only now and then, so that they are in their grace whenever it writes. No mount does that.
 
 ## Independent trials

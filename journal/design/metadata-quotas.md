@@ -1,8 +1,5 @@
 # A quota bounds a project's part of the metadata
 
-**This is not in the product.** [The patch](metadata-quotas.patch) was taken out, because `TestATeamThatHasTooMuchMetadataCanDeleteAndThenGoOn` failed in one run of ten: a team that had
-deleted half of its files was still refused ten minutes later. The cause was not traced. Its other tests passed ten times of ten, but for the one of small writes, which ran only once.
-
 **The problem.** A quota counted only bytes. A team with a quota of 1 KiB could fill the metadata with empty files, and every other team then got ENOSPC ([HOARD2](../bugs/hoard2-number-of-files.md)).
 So could directories, links, S3's tags, and the records that renames and small writes leave for two minutes.
 
@@ -11,31 +8,47 @@ So could directories, links, S3's tags, and the records that renames and small w
 | A limit on inodes, as XFS has | Not built. It protects nobody until it is set, and any default would refuse projects that work today. It misses links, tags, tombstones and receipts |
 | Count each kind of record in the tallies | Not built. It needs a new format, a count of every inode at the upgrade, and a mark in the ledger before each `mkdir` |
 | Charge each inode some bytes | Not built. It changes what `du` says, and puts projects over their quotas |
-| Draw records at random while room is short, and look up whose they are | Built. It has no format, covers every record of a file or a directory, and costs a request one load of a pointer |
+| **Draw records at random while room is short, and look up whose they are** | Chosen. It has no format, covers every record of a file or a directory, and costs a request one load of a pointer |
 
 **The rule** is in `fs/project_metadata.go`. A project with a quota is entitled to the same part of the metadata as its quota is of the capacity. Beyond that it may hold four times what is still free.
 One project alone can thus take 4/5 of the room, and the next 4/5 of the rest. A fixed share would refuse many small projects at once, although none of them is to blame.
-Nothing is read, and nobody is refused, until 4/5 of the room for files has gone.
+Nothing is read until 3/4 of the room for files has gone, and nobody is refused before 4/5.
 
 **The estimate** rests on 256 draws, so a part of 80% is known to about 2.5 points. Front-ends may disagree about a project that is at its bound, and its clients then get some changes through.
-A front-end renews at least 32 draws whenever it measures the free space, at three reads each.
+A front-end renews at least 32 draws whenever it measures the free space, at three or four reads each. A tool draws a sample of its own. Status names a project from three times the free room on,
+so that it does not say "ok" of one that a front-end has just refused.
 
-**What it gains.** In a simulated cluster with room for 7,431 files, a team with a tenth of the capacity made each change without a pause. Before, each filled the metadata. These are from one run.
+**What it gains.** In a simulated cluster with room for 7,431 files, a team with a tenth of the capacity made each change without a pause. Without the rule, each fills the metadata. These are from one run.
 
 | Change | Made before EDQUOT | Room left |
 |---|---|---|
-| Empty files with long names | 1,553 | 13% |
-| Directories | 1,657 | 9% |
-| Links | 2,844 | 14% |
-| Renames | 2,878 | 14% |
-| Writes of one byte | 17,708 | 14% |
+| Empty files with long names | 1,587 | 11% |
+| Directories | 1,609 | 9% |
+| Links | 2,849 | 15% |
+| Renames | 2,785 | 13% |
+| Uploads with no parts | 1,763 | 9% |
+| Clones | 1,825 | 14% |
+| Writes of one byte | 17,975 | 13% |
 
-**A wrong step.** At first a team that had deleted half of its files was still refused ten minutes later. Its leaves were half empty, and the sweep packs leaves only once 80% of all cells are in use.
-It now also packs while any project is refused. The team then went on after 4 to 18 s.
+## What the first version missed
 
-**What it does not cover.**
+| Case | Room left without the cure | Cure | With it |
+|---|---|---|---|
+| The team goes on after its refusal: 2,000 more creates, or as many removes or DELETEs of names that are not there. Each such answer leaves a trace for two minutes | None | Those answers are paced, so that their traces take about a quarter of the free room. The rest are told to try again | 13% |
+| The team deletes its files after each snapshot. Their inodes have gone, so their versions were nobody's | None | A record belongs to the project of its inode's latest version | 14% |
+| It has deleted half of its files. Their leaves were half empty, and the sweep packs leaves only once 80% of all cells are in use | It stayed refused | The sweep also packs while any project is near its limit | It goes on |
+
+The traces could have gone on the record that refusals for lack of space share. But that has every slow change of every project sent again, so a refused team could have failed another's long PUTs.
+
+FLAKE
+
+## What it costs
+
+COST
+
+## What it does not cover
 
 - A project with no quota has no bound, as for its bytes.
 - A survey comes up to half a second late. In that tiny cluster a second team, at full speed, used up the last 300 KB within that time.
-- Records whose inode has gone, and those that are filed by segment, count for nobody. A team that makes many is stopped later, by the rest of its records.
-- Only the front-ends' logs and the error say why a project is refused. Status does not.
+- Locks, receipts of S3's attempts, and records that are filed by segment count for nobody. Locks have a limit of their own. A team that makes many of the others is stopped later, by the rest of its records.
+- A front-end of 25d8cf4e does not apply the rule.
