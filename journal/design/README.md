@@ -141,7 +141,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [capacity](capacity.md) | Counting only the space that can be written |
 | [rot](rot.md) | Why one bad block, or one foreign write, has a whole drive verified |
 | [many-processes](many-processes.md) | 152 processes on one machine, and a front-end's heap |
-| [unmeasured-switches](unmeasured-switches.md) | Why TLS for S3, a password for the dashboard and a mount's cache are off by default |
+| [unmeasured-switches](unmeasured-switches.md) | Why TLS for S3, a password for the dashboard, three options of exports and a mount's cache are off by default |
 
 | Checking it | |
 |---|---|
