@@ -751,6 +751,7 @@ These were fixed, or shown to be [beyond any server](../../docs/promises.md#what
 | [CI3](ci3-two-tests-failed-by-chance.md) | Two tests failed by chance |
 | [FREEZE1](freeze1-mount-tests-hang-as-a-whole.md) | The tests of the mount could hang as a whole, and Go's time-out with them |
 | [KNOWN13, MOUNT12](known13-the-cut-did-nothing.md) | The fault tests cut no front-end off |
+| [LOG14](log14-first-run-on-a-new-machine.md) | A run of three checkpoints passed its limit of 70 s. It was not seen again |
 | [LOG47](log47-review-of-loosened-tests.md) | A review of tests that earlier changes had loosened |
 | [LOG49](log49-commit-wait-unguarded.md) | No test failed without the commit wait |
 | [RACE2](race2-panics-went-unseen.md) | The fault tests passed while front-ends panicked |

@@ -9,4 +9,4 @@
 **Price.** In such a project, a mount that dies between two parts holds up the file's appends for up to two minutes, in place of 2 s.
 In two runs under `--bandwidth 2MiB`, beside a busy writer, the next append after such a kill took 2 and 9 s, and succeeded.
 
-**Tests.** `TestAnAppendsTurnIsKeptWhileALimitMayHoldItsNextPart` in `internal/fs`. `TestALimitOfBandwidthTearsNoAppend` in `test/mount` takes 18 s, and needs `-low-limits`.
+**Tests.** `TestAnAppendsTurnIsKeptWhileALimitMayHoldItsNextPart` in `internal/fs`. `TestALimitOfBandwidthTearsNoAppend` in `test/mount` takes 18 s, nearly all of it waiting.

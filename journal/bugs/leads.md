@@ -141,6 +141,5 @@ The review of 613619b0 gathered these from the journal. None has been tried agai
 | LOG8 | Waiting uploads took a machine to `net.ipv4.tcp_mem`, and a checkpoint never ended. That was on two builds, and the memory was probably the load's own | [admission](../design/admission.md) |
 | LOG10 | 5 of 200 GETs failed ten seconds after a full host had room again | [FLINT1](flint1-spares-on-a-full-host.md) |
 | LOG13 | With a quarter of a core for each cluster, an early build left requests unanswered for three minutes | [faults](../runs/faults.md) |
-| LOG14 | Three checkpoints at 80 front-ends took over 70 s, with no fault | [snapshots](../design/snapshots.md) |
 | LOG24 | Status said `SPACE_FULL` two minutes after deletes | [the audit](../runs/audit-of-the-fixes.md) |
 | LOG33 | After a restore was killed, `fsck` counted two more of its files over the next seconds | [the trials](../runs/trials-of-the-namespace-fixes.md) |

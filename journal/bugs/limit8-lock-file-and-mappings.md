@@ -21,3 +21,6 @@ It cannot look later, in a write-back: a `munmap` that waits for that one keeps 
 **Test.** `ALockFileCoversAMappingFromAParentThatHasEnded` failed without it.
 
 **Left,** by reading: a mount that may not read those files of `/proc`. To take only `CAP_SYS_PTRACE` from the mount did not show that on Linux 7.3, where the test still passed.
+
+A mount in another PID namespace does show it, even for a mapping whose opener lives, since it knows neither the holder nor the opener. `ALockFileCoversTheMappingOfAnUnseenHolder` is marked.
+To cover every file that an unseen program has opened for writing was not built. Each unlock would then drop the pages of strangers' files, which on such a mount [can lose bytes](guest6-read-into-a-mapping.md).

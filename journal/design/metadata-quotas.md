@@ -40,7 +40,9 @@ so that it does not say "ok" of one that a front-end has just refused.
 
 The traces could have gone on the record that refusals for lack of space share. But that has every slow change of every project sent again, so a refused team could have failed another's long PUTs.
 
-FLAKE
+**The test that held it back.** In one run of ten, a team that had deleted half of its files was still refused ten minutes later. On 75 seeds, three were refused after six.
+A census of the pages showed the leaves of its directory still half empty. One of the test's two front-ends did no upkeep, and so its share of the pages was never packed.
+With upkeep on both, all 75 went on within 130 s, which is when the tombstones go, and at least 23% of the room came back. The rule was sound, and the test was not.
 
 ## What it costs
 
@@ -49,6 +51,6 @@ COST
 ## What it does not cover
 
 - A project with no quota has no bound, as for its bytes.
-- A survey comes up to half a second late. In that tiny cluster a second team, at full speed, used up the last 300 KB within that time.
+- A survey comes up to half a second late. In that tiny cluster a second team, at full speed, used up the last 300 KB within that time. At 50 files a second it did so in 2 runs of 75, since its limit leaves only eight pages there.
 - Locks, receipts of S3's attempts, and records that are filed by segment count for nobody. Locks have a limit of their own. A team that makes many of the others is stopped later, by the rest of its records.
 - A front-end of 25d8cf4e does not apply the rule.

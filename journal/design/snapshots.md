@@ -60,7 +60,7 @@ Each command joins and leaves the cluster, so one round is seven epochs. The run
 | Without snapshots | 3.62, 3.21 | 3.85, 3.33 | 3.46, 3.00 |
 | With them | 4.17, 3.90, 3.36 | 4.20, 4.38, 3.82 | 4.65, 4.56, 3.51 |
 
-The first run without snapshots passed its limit of 70 s, and gave no figures. Why is not known. Between neighbouring runs the median stall rose by 5 to 15%, and the worst by 9 to 15%.
+The first run without snapshots passed its limit of 70 s, and gave no figures: see [LOG14](../bugs/log14-first-run-on-a-new-machine.md). Between neighbouring runs the median stall rose by 5 to 15%, and the worst by 9 to 15%.
 
 `shoal snapshot create` took 0.15 to 2.2 s, and 12 of 56 calls took over a second. The aim was under a second. On an idle cluster of three front-ends it took 0.07 s.
 The cost of an epoch on real disks has not been measured.

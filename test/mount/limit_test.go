@@ -2,7 +2,6 @@ package mount
 
 import (
 	"errors"
-	"flag"
 	"fmt"
 	"os"
 	"testing"
@@ -11,14 +10,6 @@ import (
 	"shoal/internal/mount/mounttest"
 	"shoal/test/openbug"
 )
-
-var lowLimits = flag.Bool("low-limits", false, "run the test that waits for a low limit of bandwidth")
-
-func requireLowLimits(t *testing.T) {
-	if !*lowLimits {
-		t.Skip("it takes long; give -low-limits")
-	}
-}
 
 // It takes about seven minutes, and does not show the bug in every run.
 func TestALimitOfBandwidthFailsNoSave(t *testing.T) {
@@ -44,7 +35,6 @@ func TestALimitOfBandwidthFailsNoSave(t *testing.T) {
 }
 
 func TestALimitOfBandwidthTearsNoAppend(t *testing.T) {
-	requireLowLimits(t)
 	const machines = 4
 	s, _ := newLoneDistantScene(t)
 	s.enterProject("--bandwidth", "1MiB")

@@ -503,3 +503,12 @@ func TestAnUnseenReaderOfAGrowingFileFindsNoZerosOnOldLinux(t *testing.T) {
 	s.here = mounttest.Start(t, unseeing, "nfs://"+network.listener.Addr().String()+"/", "--as-on-old-linux").Dir
 	s.readGrowingFileBesideChmod(100)
 }
+
+// A mount in another namespace of processes can read nothing of its callers in /proc.
+func TestALockFileCoversTheMappingOfAnUnseenHolder(t *testing.T) {
+	openbug.OnRequest(t, "LIMIT8", `store is not there`)
+	s, network := newLoneDistantScene(t)
+	unseeing := s.binaryUnder("unshare", "--pid --kill-child")
+	s.here = mounttest.Start(t, unseeing, "nfs://"+network.listener.Addr().String()+"/").Dir
+	s.storeIntoAnInheritedMappingUnderALockFile()
+}

@@ -17,9 +17,10 @@ import (
 func longName(dir string, i int) string { return fmt.Sprintf("%s/%0250d", dir, i) }
 
 // withLittleMetadata plays in a cluster whose metadata one client can fill. /p and /q have the given quota.
+// a is a tool. A front-end that did no upkeep would leave its share of the leaves unpacked.
 func withLittleMetadata(t *testing.T, quota int64, test func(*lab)) {
 	stack.Run(t, clustertest.Options{Seed: 1, Enclosures: 3, MetadataShare: 0.006}, func(w *stack.World) {
-		l := &lab{w, user{w.Start(), root}, user{w.Start().WithUpkeep(), root}}
+		l := &lab{w, user{w.StartTool(), root}, user{w.Start().WithUpkeep(), root}}
 		settings := project.Settings{Quota: quota}
 		l.Must(errors.Join(l.b.addProject("/p", settings), l.b.addProject("/q", settings)))
 		test(l)
@@ -126,7 +127,7 @@ func TestTheFilesThatOnlyASnapshotHoldsCountAsMetadata(t *testing.T) {
 func TestAnOperatorSeesWhoHasTooManyFiles(t *testing.T) {
 	withLittleMetadata(t, 1<<20, func(l *lab) {
 		l.fillWithFiles("/p")
-		projects, err := l.a.SurveyedProjects(l.Context()) // It does no upkeep, like a tool.
+		projects, err := l.a.SurveyedProjects(l.Context())
 		l.Must(err)
 		p, q := admin.ReportProject(projects[0]), admin.ReportProject(projects[1])
 		if p.State != "too many files" || p.Part < 0.5 || q.State != "ok" || q.IsHigh() {
@@ -142,16 +143,16 @@ func TestATeamThatHasTooMuchMetadataCanDeleteAndThenGoOn(t *testing.T) {
 	testtier.Long(t)
 	withLittleMetadata(t, 1<<20, func(l *lab) {
 		made := l.fillWithFiles("/p")
-		_, refusal := untilRefused(func(i int) error {
-			time.Sleep(20 * time.Millisecond) // What is left of so small a cluster could go between two surveys.
-			return l.b.write(longName("/q", i), "")
-		})
-		l.expectError("the second team's create", refusal, fs.ErrMetadataLimit)
 		l.Must(l.b.write("/outside", ""))
+		// A second team takes what it can. Its limit leaves only a few pages of so small a cluster, so either may stop it.
+		_, refusal := untilRefused(func(i int) error { return l.b.write(longName("/q", i), "") })
+		if !fs.IsShortage(refusal) {
+			l.Fatalf("the second team's create gives %v", refusal)
+		}
 		for i := range made / 2 {
 			l.Must(l.b.remove(longName("/p", i)))
 		}
-		l.Within(10*time.Minute, func() error { return l.b.write("/p/again", "") })
+		l.Within(5*time.Minute, func() error { return l.b.write("/p/again", "") })
 	})
 }
 
