@@ -84,6 +84,7 @@ func TestOneTeamCannotFillTheMetadata(t *testing.T) {
 
 // Each refusal leaves a trace on its name, and so does the delete of a name that is not there.
 func TestATeamThatIsRefusedCannotFillTheMetadataByGoingOn(t *testing.T) {
+	testtier.Long(t)
 	for name, change := range map[string]func(u user, path string) error{
 		"creates": func(u user, path string) error { return u.write(path, "") },
 		"removes": user.remove,
@@ -157,6 +158,7 @@ func TestATeamThatHasTooMuchMetadataCanDeleteAndThenGoOn(t *testing.T) {
 }
 
 func TestAQuotaOfTheWholeClusterCoversAllItsMetadata(t *testing.T) {
+	testtier.Long(t)
 	withLittleMetadata(t, 1<<50, func(l *lab) {
 		_, refusal := untilRefused(func(i int) error { return l.b.write(longName("/p", i), "") })
 		l.expectError("the last create", refusal, fs.ErrNoSpace)
