@@ -104,7 +104,6 @@ CREATE1 has no entry, and is told in [that of its design](../design/creates-outs
 | `mount` | [PLUG4](plug4-open-file-changed-by-an-old-path.md) | With `dir-cache`, `truncate` by a path emptied a file in a renamed directory, if any program had that open. It was a gap in the fix of WEEK2 | WEEK2 |
 | `mount` | [PUB7](pub7-refused-writes-are-hidden.md) | With write-behind, a refused write showed as an early end of file, a hole or SIGBUS. Also PUB4 and LOG29 | PUB7 |
 | `mount` | [RECORD8](record8-link-waits-for-itself.md) | A `link` into a mount's top waited for itself for 10 s | RECORD8 |
-| `mount` | [SOCKET2](socket2-limit-fails-a-mounts-saves.md) | A low limit of bandwidth can make a native mount's saves fail with EIO. It is open | SOCKET2 |
 | `mount` | [TRIAL1](trial1-two-savers-of-one-file.md) | Programs that saved one file at once got EIO from a mount that could not trace them | TRIAL1 |
 | `mount` | [USER3](user3-position-after-an-append.md) | The file position after an append pointed at another machine's record | USER3 |
 | `mount` | [WEEK2](week2-changes-through-a-stale-path.md) | With `dir-cache`, writes and `rm -rf` went into a directory that another machine had renamed. Also LOG17 | WEEK2 |
@@ -636,6 +635,7 @@ These were fixed, or shown to be [beyond any server](../../docs/promises.md#what
 | [RIM3](rim3-mount-through-a-tunnel.md) | A native mount could not be made through a tunnel |
 | [ROOM5, RECORD3](room5-limit-costs-a-mount-its-locks.md) | One project's limit of rate cost a mount its locks and open files in another |
 | [SHORT1](short1-two-truncations-wait-for-each-other.md) | Two mounts with unsaved stores shorten one file at once, and wait for each other |
+| [SOCKET2](socket2-limit-fails-a-mounts-saves.md) | A low limit of bandwidth could make a native mount's saves fail with EIO |
 | [SOCKET3](socket3-large-appends-tear-each-other.md) | With no fault, large appends from several native mounts tore each other, and got EIO. It was a gap in the fix of LIMIT9 |
 | [SPINDRIFT1](spindrift1-last-closes-start-processes.md) | Last closes on a native mount started processes without limit |
 | [SPRAY1](spray1-unlock-after-munmap.md) | Before Linux 6.6, an unlock after munmap did not wait for the pages |

@@ -2,25 +2,33 @@ package mount
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"testing"
 	"time"
 
 	"shoal/internal/mount/mounttest"
-	"shoal/test/openbug"
 )
 
-// It takes about seven minutes, and does not show the bug in every run.
+var lowLimits = flag.Bool("low-limits", false, "run the test that waits for very low limits of bandwidth")
+
 func TestALimitOfBandwidthFailsNoSave(t *testing.T) {
-	openbug.OnRequest(t, "SOCKET2", `a save has failed: .*input/output error`)
+	if !*lowLimits {
+		t.Skip("takes a quarter of an hour: give -low-limits")
+	}
+	t.Run("256KiB", func(t *testing.T) { saveUnderALimit(t, "256KiB", 6<<20) })
+	t.Run("128KiB", func(t *testing.T) { saveUnderALimit(t, "128KiB", 4<<20) })
+}
+
+func saveUnderALimit(t *testing.T, bandwidth string, size int) {
 	const savers = 16
 	s, _ := newLoneDistantScene(t)
-	s.enterProject("--bandwidth", "256KiB")
+	s.enterProject("--bandwidth", bandwidth)
 	time.Sleep(6 * time.Second) // for the front-end to learn of the limit
 	ends := make(chan error, savers)
 	for i := range savers {
-		go func() { ends <- os.WriteFile(fmt.Sprint(s.there, "/", i), randomBytes(6<<20), 0o644) }()
+		go func() { ends <- os.WriteFile(fmt.Sprint(s.there, "/", i), randomBytes(size), 0o644) }()
 	}
 	for i := range savers {
 		if err := <-ends; err != nil {

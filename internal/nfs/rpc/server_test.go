@@ -442,6 +442,20 @@ func TestAConnectionThatStaysInDoubtIsClosed(t *testing.T) {
 	})
 }
 
+func TestAClientThatDatesItsCallsKeepsAConnectionThatStaysInDoubt(t *testing.T) {
+	inBubble(t, smallBudget, func(t *testing.T, f *fixture) {
+		near, far := net.Pipe()
+		go f.ServeConn(f.ctx, doubtedConn{far, time.Now()})
+		c := client{near, bufio.NewReader(near)}
+		defer c.Close()
+		time.Sleep(2 * endlessDoubt)
+		c.Write(record(words(1, typeCall, rpcVersion, testProgram, testVersion, procEcho, authNone, 0, verifierDates, 0, 0)))
+		if c.receive() == nil {
+			t.Error("it has been closed")
+		}
+	})
+}
+
 // A healedConn dates everything now, and its client has hung up.
 type healedConn struct{ net.Conn }
 
