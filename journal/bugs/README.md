@@ -753,6 +753,7 @@ These were fixed, or shown to be [beyond any server](../../docs/promises.md#what
 | [KNOWN13, MOUNT12](known13-the-cut-did-nothing.md) | The fault tests cut no front-end off |
 | [LOG14](log14-first-run-on-a-new-machine.md) | A run of three checkpoints passed its limit of 70 s. It was not seen again |
 | [LOG47](log47-review-of-loosened-tests.md) | A review of tests that earlier changes had loosened |
+| [Changed tests](review-of-changed-tests.md) | A review of those that changed after cb572c16 |
 | [LOG49](log49-commit-wait-unguarded.md) | No test failed without the commit wait |
 | [RACE2](race2-panics-went-unseen.md) | The fault tests passed while front-ends panicked |
 | [RACE3](race3-early-free-went-unseen.md) | No test noticed if a segment was let go before a file pointed into it |

@@ -1,13 +1,23 @@
-# SOCKET2: a low limit of bandwidth can make a native mount's saves fail with EIO
+# SOCKET2: a low limit of bandwidth could make a native mount's saves fail with EIO
 
 **Found by** the tester of the clients, with no fault, in 2 runs of 2.
 
 **How it showed.** One mount with `write-behind` saved 8 files of 10 MiB in a project with `--bandwidth 256KiB`. After 200 to 400 s, some `write` or `close` got EIO. At 512 KiB/s none did.
 
-**Cause,** by the log and by reading. The front-end stops reading the connection of the waiting WRITEs, and closes it after a minute of doubt. Each block then queues again elsewhere, where the same happens.
-110 s after its first copy the mount gives it up, as in [MOUNT5](mount5-unlink-made-twice.md).
+**Cause.** The front-end stops reading the connection of the waiting WRITEs, and closed it after a minute of doubt. That put every block in doubt, and each queued again.
+110 s after its first copy the mount gave it up, as in [MOUNT5](mount5-unlink-made-twice.md). In one run the hang-up came after 67 s, and the EIO after 182.
 
-**It is open.** `ALimitOfBandwidthFailsNoSave` in `test/mount` is marked. It showed the bug in one run of two, after five minutes. 613619b0 has it too.
+**Fix.** That hang-up is for clients whose calls would soon be refused for the connection's age. A native mount dates its own calls, so it now keeps its connection.
+A change that is refused on a connection in doubt still has that closed.
 
-**Tried, and not shown to help.** [A patch](socket2-keep-dated-connections.patch) does not close the connection of a client that dates its own calls. The marked test then passed in two runs of two, in 392 s each.
-But it passed in two of two without the patch too, in 416 s. The patch needs a test that shows the bug every time. To pace the mount before it sends would remove the cause, and was not built.
+**A wrong guess.** This fix was first put aside, since the slow test passed as often without it. EIO needs a block to be unlucky after the hang-up. The hang-up itself is what to count.
+
+| At 128 KiB/s, for about nine minutes | Before | After |
+|---|---|---|
+| 16 files of 4 MiB: runs with EIO | 1 of 3 | 0 of 2 |
+| ...hang-ups, in the run whose log was read | 1, and then the EIO | 0 |
+| 6 files of 11 MiB: hang-ups in one run | 5 | 0 |
+
+**Tests.** `AClientThatDatesItsCallsKeepsAConnectionThatStaysInDoubt` in `internal/nfs/rpc` fails every time without the fix. `ALimitOfBandwidthFailsNoSave` in `test/mount` needs `-low-limits`.
+
+**What is left** is MOUNT5: a connection that breaks for another reason, while its calls have over 110 s still to wait. To pace the mount before it sends would end that, and was not built.
