@@ -46,7 +46,19 @@ With upkeep on both, all 75 went on within 130 s, which is when the tombstones g
 
 ## What it costs
 
-COST
+Nothing that could be measured. In virtual time, with 20 front-ends, empty files in one directory took 0.5% less time in a project than outside, and 4.3% more operations (`CreatesInAProject`, two pairs).
+
+On real processes, 200 writers made files of 4 KiB over NFS for 2 s, through two front-ends on three busy cores. The storms took turns, and kept their files. The messages are steadier than the rates.
+
+| Medians | Files a second: outside; in a project | Messages for a file |
+|---|---|---|
+| Before this rule, six storms each | 1,355; 999 | 2.0; 3.3 |
+| With it, eight each | 1,497; 1,085 | 1.8; 3.2 |
+
+**So a project already cost that storm about a quarter,** which is far more than [was measured at 80 front-ends](usage.md#what-a-project-costs). That was not traced. A cluster's first storm in a project was the cheapest. Three storms each over S3 showed no such gap.
+
+On real processes that 25d8cf4e had formatted, with no `shoal upgrade`, a storm was refused at 81% of the metadata, after about 200,000 files. Status named the project, and another went on.
+That release's `du` and `fsck` agreed with this build's while a counted PUT was open. The price of the surveys on a large cluster that is nearly full was not measured.
 
 ## What it does not cover
 
