@@ -26,6 +26,8 @@ type worker struct {
 	// trace may be nil. traced is the bytes that the worker has added to it.
 	trace  *trace
 	traced int64
+	// shardEnd is when its first file ended, in seconds from the start of the trace.
+	shardEnd float64
 }
 
 // client returns the worker's place in the fleet. With more clients than

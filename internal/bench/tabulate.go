@@ -85,7 +85,7 @@ func (o *observer) addClients(record *table.Record, clients []clientReport, trac
 		name, part := fmt.Sprint("client ", index), client.Traces[trace]
 		record.Nodes = append(record.Nodes, table.Node{Role: table.Client, Name: name, Host: name, Machine: name, History: part.Usage, BareRate: client.BareRate})
 		for _, w := range part.Workers {
-			worker := table.Worker{Client: name, Bytes: w.Bytes, End: w.End}
+			worker := table.Worker{Client: name, Bytes: w.Bytes, ShardEnd: w.ShardEnd, End: w.End}
 			if len(o.frontends) > 0 {
 				worker.Frontend = o.frontends[w.Frontend]
 			}

@@ -47,9 +47,9 @@ type tracePart struct {
 }
 
 type tracedWorker struct {
-	Frontend int
-	Bytes    int64
-	End      float64
+	Frontend      int
+	Bytes         int64
+	ShardEnd, End float64
 }
 
 type traceKey struct{}
@@ -136,6 +136,9 @@ func (t *trace) noteFile(w *worker, latency time.Duration, bytes int64) {
 	if bytes <= 2*smallFileSize {
 		t.requests[smallFiles].record(w.seat, latency, bytes)
 	}
+	if w.shardEnd == 0 {
+		w.shardEnd = time.Since(t.start).Seconds()
+	}
 	w.traced += bytes
 }
 
@@ -146,5 +149,5 @@ func (t *trace) noteEnd(w *worker) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.part.Workers = append(t.part.Workers, tracedWorker{frontend, w.traced, time.Since(t.start).Seconds()})
+	t.part.Workers = append(t.part.Workers, tracedWorker{frontend, w.traced, w.shardEnd, time.Since(t.start).Seconds()})
 }

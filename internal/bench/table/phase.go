@@ -56,6 +56,8 @@ type Phase struct {
 	Waits    []Wait     `json:"waits,omitempty"`    // of requests, by place
 	HoldUps  []Wait     `json:"hold_ups,omitempty"` // of transfers, by the enclosure that answered last
 
+	Tail Tail `json:"tail"`
+
 	// Epochs is how often the cluster's map changed.
 	Epochs     int        `json:"epochs"`
 	Verdict    Verdict    `json:"verdict"`
@@ -109,8 +111,9 @@ func Summarize(r *Record) Phase {
 	p := Phase{
 		Name: r.Name, Seconds: r.Seconds, Limit: r.Limit, Requests: r.Requests,
 		Workers: workers, Clients: r.endsOfGroups(Client), Frontends: r.endsOfGroups(Frontend),
-		Waits:      r.waits(usage.WaitPrefix, workers.Ninety),
-		HoldUps:    r.waits(usage.EnclosureWaitPrefix, workers.Ninety),
+		Waits:      r.waits(usage.WaitPrefix, 0, workers.Ninety),
+		HoldUps:    r.waits(usage.EnclosureWaitPrefix, 0, workers.Ninety),
+		Tail:       r.tail(workers),
 		Verdict:    judge(r, workers),
 		Throughput: throughputOf(r.Moved),
 	}
@@ -134,11 +137,11 @@ func (r *Record) endsOfGroups(role string) Ends {
 	return endsOf(each(groups, func(group []Worker) float64 { return slices.Max(each(group, endOf)) }))
 }
 
-func (r *Record) waits(prefix string, until float64) (waits []Wait) {
-	seconds := r.sumGains(prefix, until)
+func (r *Record) waits(prefix string, from, until float64) (waits []Wait) {
+	seconds := r.sumGains(prefix, from, until)
 	total := sum(slices.Collect(maps.Values(seconds)))
 	for _, name := range greatestFirst(seconds) {
-		waits = append(waits, Wait{For: name, Mean: seconds[name] / until, Share: seconds[name] / total})
+		waits = append(waits, Wait{For: name, Mean: ratio(seconds[name], until-from), Share: seconds[name] / total})
 	}
 	return waits
 }

@@ -30,7 +30,9 @@ func (t *Table) Print(out io.Writer) error {
 		{"Seconds\ttook\tlimit\tof the limit\tworkers: half, 90%, last\tfront-ends\tclient machines\tepochs", printEnds},
 		{"Single requests, ms: typical; slowest 1%", printRequests},
 		{"Up to the 90%\tmachines\tcomputing\tkernel, sending\tother\ton disk\tidle\twithheld (worst)\tdisk busy\tMB/s in\tout", printMachines},
-		{"What requests waited for, up to the 90% (how many on average)", printWaits},
+		{"What requests waited for, up to the 90% (how many on average)", func(w io.Writer, p Phase) { printWaits(w, p.Name, p.Waits, p.HoldUps) }},
+		{"...and after the 90%", func(w io.Writer, p Phase) { printWaits(w, p.Name, p.Tail.Waits, p.Tail.HoldUps) }},
+		{"The median worker of\tMB\tended its shard, s\tsmall files, s\twhere the most of them were (time withheld)", printCohorts},
 		{"Why the last were last", printVerdict},
 		{"Throughput", printChart},
 	} {
@@ -90,10 +92,10 @@ func printMachines(w io.Writer, p Phase) {
 	}
 }
 
-func printWaits(w io.Writer, p Phase) {
-	fmt.Fprintf(w, "  %s\t%s\n", p.Name, describeWaits(p.Waits))
-	if len(p.HoldUps) > 0 {
-		fmt.Fprintf(w, "\tthe last answer of %s\n", describeWaits(p.HoldUps))
+func printWaits(w io.Writer, phase string, waits, holdUps []Wait) {
+	fmt.Fprintf(w, "  %s\t%s\n", phase, describeWaits(waits))
+	if len(holdUps) > 0 {
+		fmt.Fprintf(w, "\tthe last answer of %s\n", describeWaits(holdUps))
 	}
 }
 

@@ -42,7 +42,8 @@ type Worker struct {
 	// Client and Frontend are names of Nodes. Frontend is empty for a worker that uses all of them.
 	Client, Frontend string
 	Bytes            int64
-	End              float64
+	// ShardEnd is when its first file ended, and End when its last one did.
+	ShardEnd, End float64
 }
 
 // A Node is a client machine's part of the benchmark, a front-end, or an enclosure with its servers.
@@ -71,6 +72,15 @@ func (r *Record) nodes(role string) []Node {
 	return slices.DeleteFunc(slices.Clone(r.Nodes), func(n Node) bool { return n.Role != role })
 }
 
+func (r *Record) node(role, name string) Node {
+	for _, n := range r.Nodes {
+		if n.Role == role && n.Name == name {
+			return n
+		}
+	}
+	return Node{Role: role, Name: name}
+}
+
 // groups returns the workers of each client machine, or of each front-end.
 func (r *Record) groups(role string) map[string][]Worker {
 	groups := make(map[string][]Worker)
@@ -89,11 +99,11 @@ func (w Worker) node(role string) string {
 	return w.Frontend
 }
 
-// sumGains adds up the counters that have a prefix over all nodes, from the start until a time.
-func (r *Record) sumGains(prefix string, until float64) map[string]float64 {
+// sumGains adds up the counters that have a prefix over all nodes, between two times.
+func (r *Record) sumGains(prefix string, from, until float64) map[string]float64 {
 	sums := make(map[string]float64)
 	for _, n := range r.Nodes {
-		for name, gain := range n.History.Gains(prefix, 0, until) {
+		for name, gain := range n.History.Gains(prefix, from, until) {
 			sums[name] += gain
 		}
 	}

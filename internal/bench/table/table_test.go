@@ -298,3 +298,24 @@ func TestAnyRecordGivesATable(t *testing.T) {
 		}
 	}
 }
+
+func TestTheTailNamesItsWorkersAndTheirWaits(t *testing.T) {
+	s := newScene()
+	for i := range s.Workers {
+		s.Workers[i].ShardEnd = 9
+	}
+	s.delay("fe3", 1.2, 2) // too little for a verdict on it
+	s.withhold("fe3")
+	s.node("fe3").History[usage.WaitPrefix+"claim"] = usage.Series{{}, {At: 12}, {At: 13, Value: 1000}, {At: horizon, Value: 1000}}
+	tail := Summarize(&s.Record).Tail
+	all, tenth := tail.Cohorts[0], tail.Cohorts[1]
+	if all.Workers != 160 || all.MB != 1 || all.ShardEnd != 9 || all.SmallFiles > 2 {
+		t.Errorf("all the workers: %+v", all)
+	}
+	if home := tenth.Homes[0]; tenth.MB != 2 || tenth.SmallFiles < 3 || home.Name != "fe3" || home.Workers != 16 || math.Abs(home.Withheld-0.5) > 0.01 {
+		t.Errorf("the last tenth: %+v", tenth)
+	}
+	if tail.Waits[0].For != "claim" {
+		t.Errorf("they waited for %+v", tail.Waits)
+	}
+}

@@ -82,7 +82,7 @@ func judge(r *Record, ends Ends) Verdict {
 	if work := ratio(median(each(q.last, bytesOf)), median(each(r.Workers, bytesOf))); work >= lateFactor {
 		return Verdict{Cause: MoreWork, Evidence: fmt.Sprintf("%s, and the last workers had %.1f times the median one's bytes", evidence, work)}
 	}
-	return Verdict{Cause: Waiting, Evidence: evidence + chiefWait(r.sumGains(usage.WaitPrefix, ends.Last))}
+	return Verdict{Cause: Waiting, Evidence: evidence + chiefWait(r.sumGains(usage.WaitPrefix, 0, ends.Last))}
 }
 
 func verdictOf(findings []finding) Verdict {
@@ -159,7 +159,7 @@ func (q inquiry) explain(n Node, lateness, work float64) finding {
 
 // sharedNodes explains the nodes that all workers depend on, and that had a fault or held them up.
 func (q inquiry) sharedNodes() (findings []finding) {
-	holdUps := q.sumGains(usage.EnclosureWaitPrefix, q.ends.Last)
+	holdUps := q.sumGains(usage.EnclosureWaitPrefix, 0, q.ends.Last)
 	shared := q.nodes(Enclosure)
 	for name := range holdUps {
 		if !slices.ContainsFunc(shared, func(n Node) bool { return n.Name == name }) {
@@ -223,15 +223,6 @@ func (q inquiry) isLeftOut(n Node) bool {
 		moved[peer.Name] = peer.gain(usage.Received, q.ends.Last) + peer.gain(usage.Sent, q.ends.Last)
 	}
 	return 2*moved[n.Name] < medianOfOthers(moved, n.Name)
-}
-
-func (q inquiry) node(role, name string) Node {
-	for _, n := range q.Nodes {
-		if n.Role == role && n.Name == name {
-			return n
-		}
-	}
-	return Node{Role: role, Name: name}
 }
 
 func chiefWait(seconds map[string]float64) string {
