@@ -26,12 +26,13 @@ var (
 	overdueStripes    = counter("overdue_stripes_total", "Stripes that were written again, without the enclosures that they had waited for.")
 	damagedReads      = counter("damaged_reads_total", "Reads of data that is damaged beyond repair.")
 
-	upkeepBytes   = counters("upkeep_bytes_total", "Bytes that upkeep has moved, rewritten or verified.", "task")
-	flushedBytes  = upkeepBytes.WithLabelValues("flush")
-	cleanedBytes  = upkeepBytes.WithLabelValues("clean")
-	rebuiltBytes  = upkeepBytes.WithLabelValues("rebuild")
-	scrubbedBytes = upkeepBytes.WithLabelValues("scrub")
-	freedSegments = counter("freed_segments_total", "Segments whose zones were given back.")
+	upkeepBytes    = counters("upkeep_bytes_total", "Bytes that upkeep has moved, rewritten or verified.", "task")
+	flushedBytes   = upkeepBytes.WithLabelValues("flush")
+	cleanedBytes   = upkeepBytes.WithLabelValues("clean")
+	restackedBytes = upkeepBytes.WithLabelValues("restack")
+	rebuiltBytes   = upkeepBytes.WithLabelValues("rebuild")
+	scrubbedBytes  = upkeepBytes.WithLabelValues("scrub")
+	freedSegments  = counter("freed_segments_total", "Segments whose zones were given back.")
 
 	laggingDrives = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "shoal_stripe_lagging_drives", Help: "Drives that this front-end steers round, because they are slow.",

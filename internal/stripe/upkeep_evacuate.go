@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// maxMoveBytes bounds the data that one evacuation holds in memory.
+	// maxMoveBytes bounds the data that one evacuation holds in memory, unless it must make tall stripes.
 	maxMoveBytes = 8 << 20
 	// maxMovesInFlight bounds its reads, and its calls of Index.Move.
 	maxMovesInFlight = 128
@@ -55,7 +55,7 @@ func (t *maintainer) flush(ctx context.Context, segments []*segment) {
 			t.forEach(ctx, "survey", segments, t.survey)
 			return
 		}
-		t.attempt(ctx, "flush", func(ctx context.Context) error { return t.evacuate(ctx, ids, t.moved, flushedBytes) }, ids...)
+		t.attempt(ctx, "flush", func(ctx context.Context) error { return t.evacuate(ctx, ids, t.moved, maxMoveBytes, flushedBytes) }, ids...)
 	}
 }
 
@@ -83,10 +83,11 @@ func (t *maintainer) clean(ctx context.Context, segments []*segment, whole fill)
 	if whole.isWasteful() {
 		share = max(share, leastWorth)
 	}
+	t.noteDeclines(segments)
 	// A segment that is losing data now will likely lose the rest.
 	calm := t.session.Now().Add(-max(t.patience(bulk), t.patienceForWriters()))
 	segments = slices.DeleteFunc(segments, func(seg *segment) bool {
-		return appraiser.isWorthKeeping(seg, share) || seg.changed.After(calm) || !t.ready("clean", seg.id)
+		return appraiser.isWorthKeeping(seg, share) || seg.changed.After(calm) || t.isDying(seg) || !t.ready("clean", seg.id)
 	})
 	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(appraiser.worth(a), appraiser.worth(b)) })
 	segments = segments[:min(len(segments), maxCleanVictims)]
@@ -123,7 +124,9 @@ func (t *maintainer) clean(ctx context.Context, segments []*segment, whole fill)
 	for ids := range groups(segments, int64(usable)) {
 		done := false
 		t.foreground.Yielding(ctx, cleanRest*(1-t.pressure(bulk)), func() {
-			done = t.attempt(ctx, "clean", func(ctx context.Context) error { return t.evacuate(ctx, ids, destination, cleanedBytes) }, ids...)
+			done = t.attempt(ctx, "clean", func(ctx context.Context) error {
+				return t.evacuate(ctx, ids, destination, t.tallMoveBytes(), cleanedBytes)
+			}, ids...)
 		})
 		yieldsToWriters := beganInLull && t.patienceForWriters() > 0
 		if !done || yieldsToWriters {
@@ -171,9 +174,14 @@ func groups(segments []*segment, bytes int64) iter.Seq[[]SegmentID] {
 	}
 }
 
+// tallMoveBytes is the step of a copy that must leave samples on few drives. Otherwise they would be restacked.
+func (t *maintainer) tallMoveBytes() int {
+	return max(maxMoveBytes, tallRows*(fullWidth(t.session.Map(), bulk)-parityStrips)*bulk.payloadSize())
+}
+
 // evacuate moves what is live in closed segments into new stripes, in the order
-// of the files. Damaged pieces stay where they are.
-func (t *maintainer) evacuate(ctx context.Context, ids []SegmentID, destination *appender, moved prometheus.Counter) error {
+// of the files, and in steps of so many bytes. Damaged pieces stay where they are.
+func (t *maintainer) evacuate(ctx context.Context, ids []SegmentID, destination *appender, step int, moved prometheus.Counter) error {
 	pieces, err := gather(ids, func(id SegmentID) ([]Piece, error) { return t.live(ctx, t.index, id) })
 	if err != nil {
 		return err
@@ -182,8 +190,11 @@ func (t *maintainer) evacuate(ctx context.Context, ids []SegmentID, destination 
 
 	var damage error
 	for len(pieces) > 0 {
+		if err := context.Cause(ctx); err != nil {
+			return err
+		}
 		n, bytes := 0, 0
-		for ; n < len(pieces) && bytes+int(pieces[n].Ref.Length) <= maxMoveBytes; n++ {
+		for ; n < len(pieces) && bytes+int(pieces[n].Ref.Length) <= step; n++ {
 			bytes += int(pieces[n].Ref.Length)
 		}
 		if err := t.move(ctx, pieces[:n], destination, moved); errors.Is(err, ErrDamaged) {

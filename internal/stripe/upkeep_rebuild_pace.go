@@ -75,7 +75,7 @@ func (p *rebuildPace) run(ctx context.Context, margin int, task func(context.Con
 	rest(maxStall)
 }
 
-// restAfterStep is noteProgress for a step that has moved data. It rests if the task is a rebuild.
+// restAfterStep is noteProgress for a step that has moved data. It rests if the task is a rebuild, or restacks.
 func restAfterStep(ctx context.Context) {
 	noteProgress(ctx)
 	if rest, ok := ctx.Value(restKey{}).(func(time.Duration)); ok {
