@@ -30,11 +30,9 @@ type company struct {
 	deadline time.Time
 }
 
-func isSample(offset int64, length int) bool {
-	return offset == 0 && smallWrite <= length && length < maxSample
+func (p part) isSample() bool {
+	return p.offset == 0 && p.skip == 0 && smallWrite <= p.length && p.length < maxSample
 }
-
-func (p part) isSample() bool { return isSample(p.fileOffset(), p.length) }
 
 // awaitsCompany reports whether the queue holds only samples, and more are due
 // that would make its stripe in seg taller.

@@ -27,6 +27,8 @@ const (
 	maxRestackRound = 256
 	// cutFactor is how many times the cuts of tall stripes a segment may keep.
 	cutFactor = 2
+	// It may also keep one cut for every mostCutOneIn samples, which is more if they are short.
+	mostCutOneIn = 4
 	// Sparse segments are restacked together, in groups of up to so many tall stripes.
 	restackGroupStripes = 8
 	// The whole cluster copies no more than maxRestackers sessions would, and less while clients wait: see cleanRest.
@@ -130,15 +132,17 @@ func (r *restacker) round(ctx context.Context) (records int, hasMore bool, err e
 }
 
 // isScattered reports whether a segment with these back-references is worth restacking.
+// A sample is here any piece that starts a file, is too long for the buffer, and is shorter than a long read.
 func (t *maintainer) isScattered(seg *segment, written []Piece) bool {
-	var cuts int64
+	var samples, cuts int64
 	for _, p := range written {
-		if isSample(p.Offset, int(p.Ref.Length)) {
+		if p.Offset == 0 && smallWrite <= p.Ref.Length && p.Ref.Length < flatSize {
+			samples++
 			cuts += int64(len(slices.Collect(seg.spans(p.Ref))) - 1)
 		}
 	}
 	tallStrip := int64(min(tallRows, bulk.zoneRows(t.session.Map().Layout)) * bulk.payloadSize())
-	return cuts > int64(seg.dataStrips())+cutFactor*totalBytes(written)/tallStrip
+	return cuts > samples/mostCutOneIn && cuts > int64(seg.dataStrips())+cutFactor*totalBytes(written)/tallStrip
 }
 
 // restack copies into the clients' segment, so that it leaves no sparse one. It rests after each step, and stops when the lull ends.
