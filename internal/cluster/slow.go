@@ -8,7 +8,7 @@ package cluster
 //     it waiting while the others do not, and says so in its heartbeats (slow_latency.go).
 //  2. Under full load the whole queue gathers at the slowest enclosure, however little slower that is.
 //     And a session's own link may be at fault. So another session (slow_judge.go) tries the suspect
-//     against its fellows, to tell slow from busy (slow_trial.go).
+//     against its fellows, to tell slow from busy (slow_trial.go). A disk that crawls is found sooner (slow_syncs.go).
 //  3. If it keeps failing, the map avoids it. Each session gives up the Ops that it has there.
 //     Groups replace their members on it, new stripes leave it out, and reads decode around it.
 //  4. The trials go on. It is used again once it has passed them for its hold-down, or has restarted.

@@ -32,7 +32,11 @@ const (
 // keepJudging has the map avoid the suspects that keep failing their trials.
 func (s *Session) keepJudging() {
 	for s.suspectHeard.await(s.life) == nil {
-		if e, found := s.suspectToTry(); found {
+		suspects := s.suspectsToTry()
+		if len(suspects) == 0 {
+			continue
+		}
+		if e := suspects[s.rng.uint64()%uint64(len(suspects))]; s.Map().canDoWithout(e) {
 			usual := s.judge(e)
 			_ = pace.Sleep(s.life, min(max(restFactor*usual, minJudgeRest), maxJudgeRest))
 		}
@@ -65,12 +69,17 @@ func (s *Session) judge(e EnclosureID) time.Duration {
 			return t.usual
 		}
 		if len(failures) >= minFailures && sum(failures) >= needed {
-			s.changeAvoidance(e, func(base *Map, o observations) (*Map, error) {
-				return planAvoidance(base, o, e, m.Epoch, replaced...), nil
-			})
+			s.avoid(e, m.Epoch, replaced...)
 			return 0
 		}
 	}
+}
+
+// avoid takes the arguments of planAvoidance.
+func (s *Session) avoid(e EnclosureID, tried uint64, replaced ...EnclosureID) {
+	s.changeAvoidance(e, func(base *Map, o observations) (*Map, error) {
+		return planAvoidance(base, o, e, tried, replaced...), nil
+	})
 }
 
 func (s *Session) failsTrial(e EnclosureID) bool {
@@ -85,25 +94,20 @@ func sum(times []time.Duration) (total time.Duration) {
 	return total
 }
 
-// suspectToTry returns the suspect of another session, at random, if this one is a judge.
-func (s *Session) suspectToTry() (_ EnclosureID, found bool) {
+// suspectsToTry returns the suspect of each other session that has one, if this one is a judge.
+func (s *Session) suspectsToTry() (suspects []EnclosureID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.roster.rank(s.self.ID) >= judges || s.isolated() != nil {
-		return 0, false
+		return nil
 	}
 	isAlone := !slices.ContainsFunc(s.roster, func(x entry) bool { return x.ID != s.self.ID && x.beating() })
-	var suspects []EnclosureID
 	for _, x := range s.roster {
 		if x.beating() && x.last.suspected.isHeld && (x.ID != s.self.ID || isAlone) {
 			suspects = append(suspects, x.last.suspected.enclosure)
 		}
 	}
-	if len(suspects) == 0 {
-		return 0, false
-	}
-	e := suspects[s.rng.uint64()%uint64(len(suspects))]
-	return e, s.Map().canDoWithout(e)
+	return suspects
 }
 
 // keepRetrying ends the avoidance of the enclosures that have been well for their hold-down.

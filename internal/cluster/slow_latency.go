@@ -28,6 +28,8 @@ const (
 type latencySampler struct {
 	// ended has, by Space, the flag that the Op which is being timed will set, or nil.
 	ended [2]atomic.Pointer[atomic.Bool]
+	// writes finds what a sample can miss.
+	writes writeWatch
 
 	// The watcher's own.
 	age  [2]int // ticks at which that Op has been found outstanding
@@ -38,6 +40,7 @@ type latencySampler struct {
 func (l *latencySampler) offer(op *fabric.Op) bool {
 	slot := &l.ended[bit(op.Space == fabric.Bulk)]
 	op.HasEnded = nil
+	defer l.writes.offer(op)
 	if slot.Load() != nil {
 		return false
 	}
@@ -61,7 +64,7 @@ func (l *latencySampler) tick() (isActive bool) {
 			isActive = true
 		}
 	}
-	return isActive || l.late != 0
+	return l.writes.tick() || isActive || l.late != 0
 }
 
 // markLate compares the samplers of the enclosures that are in full use, after a tick.
@@ -93,6 +96,7 @@ func (former suspicion) revised(current *state) suspicion {
 		samplers = append(samplers, current.routes[e].latency)
 	}
 	markLate(samplers)
+	markLateWrites(samplers)
 
 	var worst suspicion
 	mostLate := suspectTicks - 1

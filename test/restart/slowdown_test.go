@@ -71,3 +71,29 @@ func TestWhatASlowEnclosureAddsToACheckpoint(t *testing.T) {
 		})
 	}
 }
+
+// Its enclosure answers as ever, and reports no hung drive.
+func TestWhatACrawlingDiskAddsToACheckpoint(t *testing.T) {
+	testtier.Heavy(t)
+	const mostAdded, addedOnceAvoided = 4500 * time.Millisecond, 100 * time.Millisecond
+	for _, sync := range []time.Duration{700 * time.Millisecond, 5 * time.Second} {
+		t.Run(sync.String(), func(t *testing.T) {
+			stack.Run(t, clustertest.Options{Seed: 1, Enclosures: 8, Latency: 200 * time.Microsecond}, func(w *stack.World) {
+				frontends := []*stack.Frontend{w.Start(), w.Start(), w.Start()}
+				usual, m := saveCheckpoint(w, frontends, "usual"), frontends[0].Session.Map()
+				victim := w.Enclosure(int(m.Drives[m.Groups[0].Members[0].Drive].Enclosure))
+				time.AfterFunc(usual/4, func() { victim.DelaySyncs(sync) })
+				var added time.Duration
+				for round := range 4 {
+					added += saveCheckpoint(w, frontends, fmt.Sprint(round)) - usual
+				}
+				if w.Log(added); added > mostAdded {
+					w.Errorf("it has added %v to four checkpoints in a row", added)
+				}
+				if added := saveCheckpoint(w, frontends, "avoided") - usual; added > addedOnceAvoided {
+					w.Errorf("it still adds %v", added)
+				}
+			})
+		})
+	}
+}
