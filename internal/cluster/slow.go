@@ -43,6 +43,11 @@ type Avoidance struct {
 // Avoids reports whether a drive is in an enclosure that is avoided.
 func (m *Map) Avoids(id DriveID) bool { return m.Enclosures[m.Drives[id].Enclosure].Avoided }
 
+// AvoidsSince reports whether m avoids a drive that an earlier map did not. Whoever chose it under that map should choose again.
+func (m *Map) AvoidsSince(earlier *Map, id DriveID) bool {
+	return m.Epoch > earlier.Epoch && m.Avoids(id) && !earlier.Avoids(id)
+}
+
 // Avoided returns the enclosures that answer, and are avoided.
 func (m *Map) Avoided() []EnclosureID {
 	return slices.DeleteFunc(m.inUse().list(), func(e EnclosureID) bool { return !m.Enclosures[e].Avoided })

@@ -107,7 +107,7 @@ func (s *Store) seize(ctx context.Context, m *cluster.Map, id SegmentID, places 
 }
 
 // do runs ops, and follows the map through new epochs, but not to a drive that
-// has restarted since m. It fails only when ctx or the session has ended.
+// has restarted or been avoided since m. It fails only when ctx or the session has ended.
 func (s *Store) do(ctx context.Context, m *cluster.Map, ops []cluster.Op) error {
 	s.session.Do(m, ops)
 	for latest := m; ; {
@@ -125,8 +125,13 @@ func (s *Store) do(ctx context.Context, m *cluster.Map, ops []cluster.Op) error 
 		}
 		latest = s.session.Map()
 		stale = slices.DeleteFunc(stale, func(i int) bool {
-			ops[i].Err = fabric.ErrIncarnation
-			return latest.Drives[ops[i].Drive].Started > m.Epoch
+			switch op := &ops[i]; {
+			case latest.Drives[op.Drive].Started > m.Epoch:
+				op.Err = fabric.ErrIncarnation
+			case latest.AvoidsSince(m, op.Drive):
+				op.Err = fabric.ErrUnreachable
+			}
+			return !errors.Is(ops[i].Err, fabric.ErrStaleEpoch)
 		})
 		again := make([]cluster.Op, len(stale))
 		for j, i := range stale {
