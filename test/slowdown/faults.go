@@ -39,6 +39,8 @@ var faults = map[string]fault{
 	"enclosure-flaps":             stutter(theEnclosure, 1500*time.Millisecond, 500*time.Millisecond),
 	"enclosure-throttled":         throttle(2, "100mbit", inbound, outbound),
 	"enclosure-throttled-inbound": throttle(2, "100mbit", inbound),
+	"disk-crawls":                 delaySyncs(800 * time.Millisecond),
+	"disk-nearly-hangs":           delaySyncs(3 * time.Second),
 	"outage":                      outage,
 	"server-frozen":               stutter(theServer, time.Hour, 0),
 	"server-throttled":            throttle(1, "20mbit", inbound, outbound),
@@ -68,6 +70,18 @@ func outage(ctx context.Context, t *trial) error {
 func stutter(node func(*trial) *local.Node, stopped, running time.Duration) fault {
 	return func(ctx context.Context, t *trial) error {
 		node(t).Stutter(ctx, stopped, running)
+		return nil
+	}
+}
+
+// delaySyncs holds back each sync of the enclosure's drives. It needs strace.
+func delaySyncs(delay time.Duration) fault {
+	return func(ctx context.Context, t *trial) error {
+		strace := exec.CommandContext(ctx, "strace", "-f", "-qq", "-o", "/dev/null", "-p", fmt.Sprint(theEnclosure(t).PID()),
+			"-e", "trace=fdatasync", "-e", fmt.Sprint("inject=fdatasync:delay_enter=", delay.Microseconds()))
+		if out, err := strace.CombinedOutput(); ctx.Err() == nil {
+			return fmt.Errorf("strace has ended: %v: %s", err, out)
+		}
 		return nil
 	}
 }
