@@ -161,8 +161,8 @@ func (b *backlog) add(f *flight, i, bytes int) {
 	b.strips = append(b.strips, &f.strips[i])
 }
 
-// end takes in the outcome of a strip. For the median one, it returns how soon the rest will be late.
-func (bs *backlogs) end(s *sentStrip, err error) (lateIn time.Duration) {
+// end takes in the outcome of a strip. For the median one, it returns how soon its stripe will straggle.
+func (bs *backlogs) end(s *sentStrip, err error) (stragglesIn time.Duration) {
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
 	link, f, now := s.link, s.flight, time.Now()
@@ -186,11 +186,11 @@ func (bs *backlogs) end(s *sentStrip, err error) (lateIn time.Duration) {
 	}
 	f.stored++
 	if f.stored == divideUp(len(f.strips), 2) {
-		lateIn = max(minLateness, took/2)
-		f.lateFrom = now.Add(lateIn)
+		stragglesIn = max(minStraggleTime, took)
+		f.lateFrom = now.Add(max(minLateness, took/2))
 		f.overdueFrom = now.Add(max(minOverdueTime, overdueFactor*took))
 	}
-	return lateIn
+	return stragglesIn
 }
 
 // finish takes out the strips of a stripe that have had no outcome, as when they were never sent.

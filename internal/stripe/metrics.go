@@ -15,7 +15,7 @@ var (
 	detourBytes  = counter("detour_bytes_total", "Bytes that reads have fetched beyond their own, in order to leave out the slowest enclosures.")
 
 	overflowWrites    = counter("overflow_writes_total", "Small writes that found the buffer full, and went straight to flash.")
-	stragglingStripes = counter("stragglers_total", "Stripes that waited for slow links long after the quick ones had stored them.")
+	stragglingStripes = counter("stragglers_total", "Stripes that took over twice as long as their median strip.")
 	stripeRetries     = counter("retried_stripes_total", "Stripes that were written again, to another segment.")
 	claimConflicts    = counter("claim_conflicts_total", "Claims that had to start again, because their arena had changed.")
 	claimWaits        = counter("claim_waits_total", "Writes that found no segment open, and had to wait for a claim.")

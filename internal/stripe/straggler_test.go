@@ -30,12 +30,16 @@ func TestStripesGoOnPastAStalledDriveAndNoneIsAckedWithoutAllItsStrips(t *testin
 		var writers sync.WaitGroup
 		for range stripes {
 			writers.Go(func() {
-				f.create(size)
+				for _, p := range r.model.pieces(f.create(size)) {
+					if p.Ref.Segment != seg.id || !stripSet(p.Ref.Skipped).has(0) {
+						r.Errorf("%+v is acked, and does not skip the stalled drive", p.Ref)
+					}
+				}
 				acked.Add(1)
 			})
 			time.Sleep(minLateness / stripes / 2)
 		}
-		time.Sleep(3 * minLateness)
+		time.Sleep(minLateness) // No stripe is overdue yet.
 		if straggling.Load() <= maxStripesInFlight*size || acked.Load() > 0 {
 			r.Errorf("%d MiB have reached the quick drives, and %d writes are acked", straggling.Load()/mib, acked.Load())
 		}
@@ -51,6 +55,40 @@ func TestStripesGoOnPastAStalledDriveAndNoneIsAckedWithoutAllItsStrips(t *testin
 		f.drive(seg.strips[2].drive).Empty()
 		f.verifyAll()
 	})
+}
+
+func TestTheGateStretchesSoonOnlyWhileMostLinksAreIdle(t *testing.T) {
+	for name, c := range map[string]struct {
+		usual, slowest time.Duration
+		stretches      bool
+	}{
+		"idle":   {0, minLateness / 2, true},
+		"queued": {4 * minLateness, 7 * minLateness, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, roomy, func(r *rig) {
+				f := r.join()
+				f.create(mib)
+				for _, e := range r.Enclosures() {
+					e.Detour(c.usual, c.usual)
+				}
+				r.Enclosure(0).Detour(c.slowest, c.slowest)
+				var stretched atomic.Bool
+				f.OnStragglers(func(bytes int) {
+					if bytes == 0 {
+						return
+					}
+					if awaited, _ := f.large.backlogs.awaited(f.large.inFlight[0]); awaited != 0 {
+						stretched.Store(true)
+					}
+				})
+				f.create(mib)
+				if stretched.Load() != c.stretches {
+					r.Errorf("the gate stretched for a strip: %v", stretched.Load())
+				}
+			})
+		})
+	}
 }
 
 func TestTheGateDoesNotStretchForStripesThatCannotSkip(t *testing.T) {
