@@ -30,6 +30,7 @@ const LateResends Feature = "late-resends"
 const SnapshotAncestors Feature = "snapshot-ancestors"
 
 // HungDrives lets the map make one drive Silent while its disk hangs, which then holds writes up for about a second and not for 20.
+// It also lets a disk that crawls have its enclosure avoided within seconds: see slow_syncs.go.
 // newFeatures says when it is off. See journal/design/hung-drives.md.
 const HungDrives Feature = "hung-drives"
 

@@ -7,6 +7,7 @@ package cluster
 // A crawling disk needs neither their patience nor their bandwidth. A sync passes the queue of stripes, and no link or
 // processor can hold it up while the same enclosure answers at once from memory. So the judges send every suspect a
 // sync whenever they hear of it, and have it avoided after two seconds of such evidence. It returns as any other does.
+// journal/design/crawling-disks.md has the figures.
 
 import (
 	"errors"

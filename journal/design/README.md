@@ -21,11 +21,13 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [checkpoint-stall](checkpoint-stall.md) | What shortened the stall, and what did not |
 | [samples](samples.md) | What a warm read of 150 KB costs |
 | [sample-company](sample-company.md) | Small files wait for each other, and so lie on few strips |
+| [restacking](restacking.md) | Copying scattered samples into tall stripes in a lull; sparing a checkpoint that is being deleted |
 | [read-window](read-window.md) | Long reads in flight, by bandwidth and delay |
 | [passes-over-a-payload](passes-over-a-payload.md) | Stripes from their writers' own memory, and CRC and MD5 in vector code |
 | [read-cost](read-cost.md) | What a byte costs to read at 22+2: scattering, one sender, and why servers do not read drives |
 | [slow-drives](slow-drives.md) | Telling a slow drive from a busy one, and steering round it |
 | [hung-drives](hung-drives.md) | Going on without a hung drive or a dead enclosure within a second |
+| [crawling-disks](crawling-disks.md) | Avoiding an enclosure whose syncs take seconds, without the judge's patience |
 | [a-still-map](a-still-map.md) | Why uneven load changed the map, and a judge that waits for 8 s |
 | [slow-enclosures](slow-enclosures.md) | Telling a slow enclosure from a busy one, and going round it at no cost in redundancy; starved front-ends |
 | [shedding](shedding.md) | Moving clients off a front-end that is far behind, by loads in the heartbeats |
@@ -40,6 +42,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [placement-by-load](placement-by-load.md) | Resting an enclosure that cannot keep up, so that it does not set the pace of all |
 | [overload](overload.md) | Writes that queue for longer than their clients wait |
 | [stragglers](stragglers.md) | Pacing writes by the quickest links, against a deeper pipeline and narrower stripes |
+| [the-ramp](the-ramp.md) | Why a checkpoint took three seconds to reach its rate, and an earlier stretch of the gate |
 | [when-to-stretch](when-to-stretch.md) | A deep pipeline only where small requests pass its backlog; earlier rests, and fewer trials of a full link |
 | [when-to-clean](when-to-clean.md) | Cleaning waits for a lull in writes; what else crosses the links in a checkpoint |
 | [priority](priority.md) | A mark for all but bulk, and avoiding a server that crawls |

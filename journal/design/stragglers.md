@@ -1,6 +1,6 @@
 # No stripe waits for another's slowest link
 
-2027-01-08. In use, but a stripe now straggles only when [its last strips are late](columns.md), and new stripes skip those.
+2027-01-08. In use, but a stripe now straggles [at twice its median strip's time](the-ramp.md), and new stripes [skip the late links](columns.md).
 
 A front-end paces its writes by its quickest links. A stripe that is left with only slow ones is a *straggler*, and stops counting as in flight. Its writes are still acked only when every strip is durable.
 
