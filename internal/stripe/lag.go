@@ -121,7 +121,7 @@ func (s *Store) steerOnNewMaps(ctx context.Context) {
 		m := s.session.Map()
 		s.large.giveUpUnusable(m)
 		for _, a := range s.appenders() {
-			a.retireDoubted(m)
+			a.noteTrouble(m)
 		}
 		s.steerAll()
 		select {
