@@ -57,6 +57,7 @@ const (
 	ProjectHoldsTooMuch Code = "PROJECT_HOLDS_TOO_MUCH"
 	ReplicaBehind       Code = "REPLICA_BEHIND"
 	ReplicaFailing      Code = "REPLICA_FAILING"
+	ProjectTooManyFiles Code = "PROJECT_TOO_MANY_FILES"
 	SessionsLow         Code = "SESSIONS_LOW"
 )
 
@@ -100,6 +101,7 @@ var nextSteps = map[Code]string{
 	ReplicaBehind:       "See why with 'shoal replicate list'. The front-ends keep trying.",
 	ReplicaFailing:      "See why with 'shoal replicate list'. The front-ends keep trying.",
 	ProjectHoldsTooMuch: "Let their writers go on with 'shoal trash empty', 'shoal snapshot delete' or 'shoal project add --held-limit'.",
+	ProjectTooManyFiles: "Have their teams delete files, empty their trash, delete their snapshots, or raise their quotas with 'shoal project add --quota'.",
 	SessionsLow:         "Stop whatever keeps restarting. Once they are gone nothing can join: read the runbook.",
 }
 
