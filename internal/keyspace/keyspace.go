@@ -5,12 +5,14 @@ const (
 	AccessKeys    byte = 'a' // S3 credentials
 	Addresses     byte = 'b' // claims on floating addresses
 	Settings      byte = 'c' // of buckets
+	History       byte = 'd' // who has run each command that changes the cluster
 	Exports       byte = 'e' // NFS exports
 	FormerRights  byte = 'f' // what exports and access keys were until lately
 	Lingering     byte = 'g' // files without a name that may still be open, by session and time
 	HostNames     byte = 'h' // only earlier builds wrote and read these
 	Inodes        byte = 'i' // each inode, then its entries or extents
 	Jobs          byte = 'j' // long work that the front-ends share
+	Replicas      byte = 'k' // where each project is copied to, and when
 	Lanes         byte = 'l' // the entries of wide directories
 	ChangeMarks   byte = 'm' // where records have changed since each snapshot
 	DirtyZones    byte = 'n' // where each session may have changed a project's usage
