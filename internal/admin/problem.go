@@ -55,9 +55,9 @@ const (
 	UpgradeUnfinished   Code = "UPGRADE_UNFINISHED"
 	ProjectCounting     Code = "PROJECT_COUNTING"
 	ProjectHoldsTooMuch Code = "PROJECT_HOLDS_TOO_MUCH"
+	ProjectTooManyFiles Code = "PROJECT_TOO_MANY_FILES"
 	ReplicaBehind       Code = "REPLICA_BEHIND"
 	ReplicaFailing      Code = "REPLICA_FAILING"
-	ProjectTooManyFiles Code = "PROJECT_TOO_MANY_FILES"
 	SessionsLow         Code = "SESSIONS_LOW"
 )
 
