@@ -43,7 +43,7 @@ func failFrom(store *replicatest.Store, n int) (hasFailed func() bool) {
 func TestEveryCopyEqualsItsSnapshot(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if testtier.Quick() && seed >= 2 {
+			if testtier.Quick() && seed >= 1 {
 				t.Skip()
 			}
 			t.Parallel()
@@ -196,9 +196,17 @@ func (l *lab) withTwoCopies(store replica.Store) map[string]string {
 	return l.portrait("/p/.snapshot/" + report.Snapshot)
 }
 
+// stride thins the sweeps in the quick tier.
+func stride() int {
+	if testtier.Quick() {
+		return 4
+	}
+	return 1
+}
+
 func TestARunThatEndsAtAnyWriteLeavesEveryCopyWhole(t *testing.T) {
 	t.Parallel()
-	for step, isOver := 1, false; !isOver; step++ {
+	for step, isOver := 1, false; !isOver; step += stride() {
 		playWithoutUpkeep(t, func(l *lab) {
 			store, o := new(replicatest.Store), replica.Options{Keep: 1, Limits: tinyLimits}
 			second := l.withTwoCopies(store)
@@ -229,7 +237,7 @@ func TestARunThatEndsAtAnyWriteLeavesEveryCopyWhole(t *testing.T) {
 // The paused run is evicted, and others make and expire copies, before its request reaches the store.
 func TestARunThatWakesFromAPauseAtAnyRequestHarmsNoCopy(t *testing.T) {
 	t.Parallel()
-	for step, isOver := int64(1), false; !isOver; step++ {
+	for step, isOver := int64(1), false; !isOver; step += int64(stride()) {
 		playWithoutUpkeep(t, func(l *lab) {
 			store, o := new(replicatest.Store), replica.Options{Keep: 1, Limits: tinyLimits}
 			l.withTwoCopies(store)
