@@ -39,7 +39,7 @@ func (r *rig) refsOf(files []uint64) (refs []Ref) {
 }
 
 func TestLoneSamplesAreRestackedOnce(t *testing.T) {
-	testtier.Heavy(t)
+	testtier.Long(t)
 	for _, count := range []int{3, 45, 200} {
 		t.Run(fmt.Sprint(count), func(t *testing.T) {
 			scenario(t, restackable, func(r *rig) {
@@ -67,7 +67,7 @@ func TestLoneSamplesAreRestackedOnce(t *testing.T) {
 }
 
 func TestRestackingGoesOnAfterARestart(t *testing.T) {
-	testtier.Heavy(t)
+	testtier.Long(t)
 	scenario(t, restackable, func(r *rig) {
 		f := r.join().restacking()
 		f.foreground.Begin() // so that it rests between steps
