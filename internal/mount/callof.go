@@ -18,7 +18,7 @@ type callFile struct {
 }
 
 // callFiles are by their threads' numbers, modulo its length.
-var callFiles [64]callFile
+var callFiles [256]callFile
 
 func (f *callFile) close() {
 	if f.thread != anyThread {
@@ -46,6 +46,7 @@ func (f *callFile) read(thread uint32, line []byte) (length int, err error) {
 // Most writes pay for it, so it keeps to few system calls itself.
 func callOf(thread uint32) (number int, arguments string) {
 	const patience = time.Second // for a thread that has sent its request, and is about to sleep
+	const quickTries = 2
 	if thread == anyThread {
 		return unseenCall, ""
 	}
@@ -57,7 +58,7 @@ func callOf(thread uint32) (number int, arguments string) {
 		defer file.close()
 	}
 	var line [256]byte
-	for start := time.Now(); time.Since(start) < patience; {
+	for start, tries := time.Now(), 0; time.Since(start) < patience; tries++ {
 		length, err := file.read(thread, line[:])
 		if err != nil {
 			break
@@ -70,7 +71,12 @@ func callOf(thread uint32) (number int, arguments string) {
 		if number, err := strconv.Atoi(first); err == nil {
 			return number, arguments
 		}
-		unix.Nanosleep(&unix.Timespec{Nsec: 1}, nil) // It is running, or waiting for this very core.
+		// It is running, or waiting for this very core. Go's sleep takes a millisecond, but lets other requests be served.
+		if tries < quickTries {
+			unix.Nanosleep(&unix.Timespec{Nsec: 1}, nil)
+		} else {
+			time.Sleep(time.Microsecond * 100)
+		}
 	}
 	return unseenCall, ""
 }

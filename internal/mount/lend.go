@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"shoal/internal/mount/device"
 	"shoal/internal/mount/memory"
 	"shoal/internal/mount/readahead"
 )
@@ -27,7 +28,7 @@ type lentResult struct {
 }
 
 func (r lentResult) Size() int                            { return r.Len }
-func (r lentResult) Slices() ([][]byte, fuse.Status)      { return r.Parts, fuse.OK }
+func (r lentResult) Slices() [][]byte                     { return r.Parts }
 func (r lentResult) Bytes(p []byte) ([]byte, fuse.Status) { return r.CopyTo(p), fuse.OK }
 
 // Done follows the answer.
@@ -35,7 +36,7 @@ func (r lentResult) Done() {
 	r.Release()
 	isLoneStream := r.WasReady && r.Len > memory.MaxBuffer/2 && r.fs.transfers.Load() == 0
 	if isLoneStream {
-		r.fs.poller.pollIfUseful()
+		r.fs.poller.pollIfUseful(r.fs.requests)
 	}
 }
 
@@ -46,7 +47,7 @@ type poller struct {
 	misses, toSkip int
 }
 
-func (p *poller) pollIfUseful() {
+func (p *poller) pollIfUseful(requests *device.Device) {
 	if !p.mu.TryLock() {
 		return
 	}
@@ -54,7 +55,7 @@ func (p *poller) pollIfUseful() {
 	switch {
 	case p.toSkip > 0:
 		p.toSkip--
-	case pollForRequest():
+	case pollForRequest(requests):
 		p.misses = 0
 	default:
 		p.toSkip = p.misses
@@ -62,16 +63,9 @@ func (p *poller) pollIfUseful() {
 	}
 }
 
-var connections = sync.OnceValues(fuseDescriptors)
-
-func pollForRequest() (hasCome bool) {
-	descriptors, _ := connections()
-	if len(descriptors) != 1 {
-		return false
-	}
-	wanted := []unix.PollFd{{Fd: int32(descriptors[0]), Events: unix.POLLIN}}
+func pollForRequest(requests *device.Device) (hasCome bool) {
 	for began := time.Now(); time.Since(began) < maxPoll; {
-		if ready, _ := unix.Poll(wanted, 0); ready > 0 {
+		if requests.HasRequest() {
 			return true
 		}
 		unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // The reader may be waiting for this very core.

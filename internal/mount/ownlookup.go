@@ -3,10 +3,8 @@ package mount
 import (
 	"context"
 	"errors"
-	"os"
 	"runtime"
 	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -135,7 +133,7 @@ func (fs *fileSystem) onPathBelowRoot(ctx context.Context, below string, calls f
 			done <- errDetached
 			return
 		}
-		done <- withoutConnection(func() error { return calls(root + "/" + below) })
+		done <- fs.withoutConnection(func() error { return calls(root + "/" + below) })
 	}()
 	select {
 	case err := <-done:
@@ -192,32 +190,17 @@ func (r *request) answerOwnLookup(name string, out *fuse.EntryOut) error {
 
 // withoutConnection makes a system call on a thread that has no descriptor of /dev/fuse. A thread that waits for a reply
 // cannot be killed. If it kept the connection open after the mount's death, it and every other caller would wait for ever.
-func withoutConnection(call func() error) error {
-	descriptors, err := connections()
-	if err != nil {
-		return err
-	}
+func (fs *fileSystem) withoutConnection(call func() error) error {
+	fs.processors.ExpectWait()
 	return onDisposableThread(func() error {
 		if err := unix.Unshare(unix.CLONE_FILES); err != nil {
 			return err
 		}
-		for _, descriptor := range descriptors {
+		for _, descriptor := range fs.connections {
 			unix.Close(descriptor)
 		}
 		return call()
 	})
-}
-
-func fuseDescriptors() (found []int, _ error) {
-	const dir = "/proc/self/fd/"
-	all, err := os.ReadDir(dir)
-	for _, entry := range all {
-		if target, _ := os.Readlink(dir + entry.Name()); strings.HasPrefix(target, "/dev/fuse") {
-			descriptor, _ := strconv.Atoi(entry.Name())
-			found = append(found, descriptor)
-		}
-	}
-	return found, err
 }
 
 // onDisposableThread relies on Go ending a thread whose goroutine returns while it is locked. Go never ends the main thread.

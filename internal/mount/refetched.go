@@ -107,7 +107,7 @@ func (fs *fileSystem) dropRefetched(ctx context.Context, n *node, offset, end in
 			return err
 		}
 	}
-	thread, ended := beginNotice(func() { fs.server.InodeNotify(n.id(), unlockedEnd, end-unlockedEnd) })
+	thread, ended := fs.beginNotice(func() { fs.server.InodeNotify(n.id(), unlockedEnd, end-unlockedEnd) })
 	waiting, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	limit := time.AfterFunc(refetchedDropLimit, func() {

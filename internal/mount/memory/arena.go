@@ -11,7 +11,8 @@ const (
 	// skew is where in a page each buffer starts. On some AMD processors the kernel's copy takes twice as long if
 	// its target lies a few bytes further into its page than its source does. malloc puts large blocks at byte 16.
 	skew = 2048
-	// idleLimit is how long an arena that is out of use keeps its memory.
+	// idleLimit is how long an arena that is out of use keeps its memory. The kernel then takes that when it has another use for it.
+	// To clear it again for the next checkpoint would cost more than the copies of the bytes do.
 	idleLimit = 5 * time.Second
 )
 
@@ -71,6 +72,6 @@ func (a *arena) dropIfIdle() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.isIdle() {
-		_ = unix.Madvise(a.bytes, unix.MADV_DONTNEED) // Otherwise the memory stays, within its bound.
+		_ = unix.Madvise(a.bytes, unix.MADV_FREE) // Otherwise the memory stays, within its bound.
 	}
 }

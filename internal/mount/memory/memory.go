@@ -31,6 +31,12 @@ func NewBudget(bytes int64) *Budget {
 	return &Budget{free: semaphore.NewWeighted(bytes), arena: newArena(int(bytes / MaxBuffer))}
 }
 
+// NewBudgets returns two budgets of the given bytes each. Memory that one has touched serves the other too.
+func NewBudgets(bytes int64) (first, second *Budget) {
+	shared := newArena(2 * int(bytes/MaxBuffer))
+	return &Budget{free: semaphore.NewWeighted(bytes), arena: shared}, &Budget{free: semaphore.NewWeighted(bytes), arena: shared}
+}
+
 // A Buffer belongs to whoever took it, until Release. Bytes may be resliced
 // within its capacity. Its contents are at first whatever was there before.
 type Buffer struct {

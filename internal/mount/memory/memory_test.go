@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestBuffersKeepTheirBytesUntilAllHaveBeenIdle(t *testing.T) {
@@ -27,6 +29,9 @@ func TestBuffersKeepTheirBytesUntilAllHaveBeenIdle(t *testing.T) {
 			buffer.Release()
 		}
 		time.Sleep(2 * idleLimit)
+		if err := unix.Madvise(budget.arena.bytes, unix.MADV_PAGEOUT); err != nil { // as when memory is short
+			t.Skip(err)
+		}
 		if budget.TryTake(MaxBuffer).Bytes[0] != 0 {
 			t.Error("an idle budget has kept its memory")
 		}

@@ -12,7 +12,7 @@ import (
 // PickForAppend is Pick, but every mount prefers the same front-end for a file. There the appends queue, and do not race.
 // A part of a large append goes there even if that is avoided, since other mounts may judge otherwise, and only there are parts kept together.
 func (p *Pool) PickForAppend(ctx context.Context, file nfsclient.Handle, isPart bool) (*Link, error) {
-	return p.pickBest(ctx, func(link *Link) uint64 {
+	return p.pickBest(ctx, func(link *Link, _ uint64) uint64 {
 		if !isPart && link.isAvoided() {
 			return 0
 		}

@@ -86,16 +86,9 @@ func ParseCall(number int, registers string, stringAt func(address uint64) strin
 	if !hasPath {
 		return Call{}
 	}
-	var arguments [5]uint64
-	rest := registers
-	for i := 1; i < len(arguments); i++ {
-		var field string
-		field, rest, _ = strings.Cut(rest, " ")
-		value, err := strconv.ParseUint(field, 0, 64)
-		if err != nil {
-			return Call{}
-		}
-		arguments[i] = value
+	arguments, areParsed := ParseArguments(registers)
+	if !areParsed {
+		return Call{}
 	}
 	c := Call{Purpose: s.purpose, Base: unix.AT_FDCWD, Path: stringAt(arguments[s.path]), number: number, registers: registers}
 	if s.base != 0 {
@@ -114,6 +107,20 @@ func ParseCall(number int, registers string, stringAt func(address uint64) strin
 		c.Purpose = Create
 	}
 	return c
+}
+
+// ParseArguments is given the rest of a line of /proc/PID/syscall. They count from 1.
+func ParseArguments(registers string) (arguments [7]uint64, areParsed bool) {
+	for i := 1; i < len(arguments); i++ {
+		var field string
+		field, registers, _ = strings.Cut(registers, " ")
+		value, err := strconv.ParseUint(field, 0, 64)
+		if err != nil {
+			return [7]uint64{}, false
+		}
+		arguments[i] = value
+	}
+	return arguments, true
 }
 
 func lastNameOf(path string) string { return path[strings.LastIndexByte(path, '/')+1:] }
