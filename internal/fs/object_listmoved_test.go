@@ -13,6 +13,7 @@ import (
 	"shoal/internal/fabric"
 	"shoal/internal/fs"
 	"shoal/internal/txn"
+	"shoal/test/openbug"
 	"shoal/test/stack"
 	"shoal/test/testtier"
 )
@@ -329,5 +330,32 @@ func TestAListingKeepsTheKeyOfADirectoryThatIsReplacedMeanwhile(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// The directory is closed before the call, and opened again only once its file has gone.
+func TestAListingShowsNoNameThatWentWhileItsDirectoryWasClosed(t *testing.T) {
+	openbug.Certain(t, "RIGHTS2", `the listing is \[d/secret`)
+	for step, pause := range stack.EveryPause() {
+		stage(t, func(s *scene) {
+			s.build("d/secret=1")
+			s.give("d", bob, 0o755)
+			var got string
+			query := fs.Query{Prefix: "d/", Limit: 10}
+			list := func() error {
+				page, more, err := s.a.List(s.Context(), alice, bucket, query)
+				got = describePage(page, more)
+				return err
+			}
+			s.Must(list())
+			s.setMode("d", 0o700)
+			listing := pause(s.a.Host, list)
+			s.do(s.remove("d/secret"))
+			s.setMode("d", 0o755)
+			s.either(listing.Wake(), fs.ErrAccess)
+			if strings.Contains(got, "secret") {
+				s.Errorf("paused at step %d, the listing is %s", step, got)
+			}
+		})
 	}
 }

@@ -47,10 +47,7 @@ type creation struct {
 func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	defer r.end()
-	if fs.isReadOnly {
-		return fuse.EROFS
-	}
-	if err := r.checkPath(r.nodeID); err != nil {
+	if err := fs.refuseIfReadOnly(); err != nil {
 		return r.status(err)
 	}
 	defer r.noteChanger()
@@ -187,7 +184,7 @@ func (fs *fileSystem) retainFor(c *creation, file nfsclient.Object, affinity poo
 // isLookupOfCreate takes step 1. It does not guess that a name is free where the last such guess was wrong.
 func (r *request) isLookupOfCreate(name string) bool {
 	fs := r.fs
-	if r.walk.Call.Purpose != walk.Create || r.node.hasTakenNames.Load() || fs.nodeAt(place{r.nodeID, name}) != nil {
+	if r.walk.Call.Purpose != walk.Create || fs.cache > 0 || r.node.hasTakenNames.Load() || fs.nodeAt(place{r.nodeID, name}) != nil {
 		return false
 	}
 	return suitsEarlyCreate(r.walk.Call.Flags) && !fs.trails.mayBeSecondTry(r.caller.Pid) && r.isAtLastName(name)

@@ -240,7 +240,7 @@ func (r *request) isSecondWalkOf(u *removal) bool {
 func (fs *fileSystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	r := fs.begin(cancel, in)
 	defer r.end()
-	if err := r.checkPath(r.nodeID); err != nil {
+	if err := fs.refuseIfReadOnly(); err != nil {
 		return r.status(err)
 	}
 	defer r.resumeWalk()()

@@ -43,7 +43,9 @@ type network struct {
 	duringLookup atomic.Pointer[func()]
 	// beforeGetAttr is called before each GETATTR. Until it returns, that connection's later calls wait too.
 	beforeGetAttr atomic.Pointer[func()]
-	// failsViews answers each of those with an I/O error.
+	// beforeAccess is called once, before the next ACCESS is passed on.
+	beforeAccess atomic.Pointer[func()]
+	// failsViews answers each call about directories with an I/O error.
 	failsViews atomic.Bool
 	// refusesLocks answers each call that sets or releases a lock as if its export had been withdrawn. refusedLocks counts those.
 	refusesLocks atomic.Bool
@@ -115,7 +117,7 @@ func newLoneDistantScene(t *testing.T) (scene, *network) {
 
 func (n *network) join(near net.Conn, frontend string) {
 	const procNull, procList, procSetAttr, procLookup, procWrite, procCreate, procRemove, procRename, procLink = 0, 1, 2, 3, 7, 8, 12, 14, 15
-	const procGetAttr, procSetLock, procDirs, procRenew, procClone = 1, 5, 6, 7, 32
+	const procGetAttr, procSetLock, procDirs, procRenew, procClone, procAccess = 1, 5, 6, 7, 32, 4
 	defer near.Close()
 	far, err := net.Dial("tcp", frontend)
 	if err != nil {
@@ -194,6 +196,11 @@ func (n *network) join(near net.Conn, frontend string) {
 			}
 			if wait := n.beforeGetAttr.Load(); wait != nil && program == nfsclient.ProgramNFS && procedure == procGetAttr {
 				(*wait)()
+			}
+			if program == nfsclient.ProgramNFS && procedure == procAccess {
+				if race := n.beforeAccess.Swap(nil); race != nil {
+					(*race)()
+				}
 			}
 			if program == nfsclient.ProgramNFS && procedure == procSetAttr {
 				if race := n.afterSetAttr.Swap(nil); race != nil {

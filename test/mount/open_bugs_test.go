@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -129,7 +130,7 @@ func TestBytesThatAreReadIntoAMappingFromAMountThatMayNotTraceAreKept(t *testing
 func TestACachedDirectoryThatWasMadeAgainCanBeEntered(t *testing.T) {
 	openbug.OnRequest(t, "GULL1", `stale (NFS )?file handle`)
 	s, _ := newDistantScene(t)
-	s.here = mounttest.Start(t, s.binary, s.source(), "--dir-cache", "24h").Dir
+	s.here = mounttest.Start(t, s.binary, s.source(), "-o", "ro,dir-cache=24h").Dir
 	s.remakeCachedDirectory()
 	dir := s.open(s.here+"/top/dir", unix.O_PATH) // which asks the mount no more than chdir does
 	s.check(unix.Fstatat(int(dir.Fd()), "old", new(unix.Stat_t), 0))
@@ -247,17 +248,33 @@ func TestTheModeOfAnUnlinkedFIFOCanBeChanged(t *testing.T) {
 	s.check(fifo.Chmod(0o600))
 }
 
-// cd makes no request, so the mount takes the shell to have been in the directory before its move.
-func TestAShellThatEntersADirectoryByItsCachedNameChangesNothingInIt(t *testing.T) {
-	openbug.OnRequest(t, "WEEK2", `kept/out holds 7 bytes`)
-	s, _ := newDistantScene(t)
-	s.here = mounttest.Start(t, s.binary, s.source(), "--dir-cache", "1h").Dir
-	s.mkdirs(s.here, "/results")
-	s.write(s.here+"/results/out", []byte("first"))
-	s.check(unix.Rename(s.there+"/results", s.there+"/kept"))
-	s.mkdirs(s.there, "/results")
-	exec.Command("sh", "-c", `cd "$0/results" && echo second >out`, s.here).Run()
-	s.wantContent(s.there+"/kept/out", []byte("first"))
+// The first try finds the name taken, and the second finds its file gone. The kernel makes no third.
+func TestACreateOfANameThatComesAndGoesSucceeds(t *testing.T) {
+	openbug.OnRequest(t, "CREATE1", `stale (NFS )?file handle`)
+	s, network := newDistantScene(t)
+	s.mkdirs(s.here, "/dir")
+	s.write(s.there+"/dir/name", nil)
+	network.beforeAccess.Store(new(func() { os.Remove(s.there + "/dir/name") }))
+	s.check(create(s.here+"/dir/name", unix.O_TRUNC))
+}
+
+// The kernel is kept from taking the new mode until the unlinks have been told of their success.
+func TestNobodyEntersADirectoryThatIsClosedDuringItsUnlinks(t *testing.T) {
+	openbug.OnRequest(t, "RIGHTS1", `a stranger has entered`)
+	const files, stranger = 16, 1234
+	s, network := newLoneDistantScene(t)
+	s.fill(s.there+"/dir", files)
+	var removed atomic.Int32
+	network.afterEachRemove.Store(new(func() {
+		time.Sleep(20 * time.Millisecond)
+		if removed.Add(1) == files/2 {
+			os.Chmod(s.there+"/dir", 0o700)
+			if runAs(stranger, "env", "--chdir", s.here+"/dir", "true") == nil {
+				t.Error("a stranger has entered")
+			}
+		}
+	}))
+	inParallel(files, func(i int) error { return unix.Unlink(fmt.Sprint(s.here, "/dir/", i)) })
 }
 
 func TestALargeAppendThatTheMountCannotSeeIsWholeOrFails(t *testing.T) {

@@ -65,6 +65,33 @@ func TestNothingIsChangedThroughTheCachedNameOfARenamedDirectory(t *testing.T) {
 	s.wantContent(s.there+"/results0/sub/out", []byte("second\n"))
 }
 
+// A cd by a cached name would make no request.
+func TestAShellThatEntersADirectoryByItsOldNameChangesNothingInIt(t *testing.T) {
+	s, _ := newDistantScene(t)
+	for _, option := range []string{"dir-cache", "cache"} {
+		here, name := mounttest.Start(t, s.binary, s.source(), "--"+option, "1h").Dir, "/"+option
+		s.mkdirs(here, name)
+		s.write(here+name+"/out", []byte("first"))
+		s.check(unix.Rename(s.there+name, s.there+name+".kept"))
+		s.mkdirs(s.there, name)
+		s.check(exec.Command("sh", "-c", `cd "$0" && echo second >out`, here+name).Run())
+		s.wantContent(s.there+name+".kept/out", []byte("first"))
+		s.wantContent(s.there+name+"/out", []byte("second\n"))
+	}
+}
+
+func TestAMountThatCachesDirectoriesChangesNothingAfterARemount(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.mkdirs(s.there, "/dir")
+	s.write(s.there+"/dir/file", nil)
+	here := mounttest.Start(t, s.binary, s.source(), "-o", "ro,dir-cache=1h").Dir
+	s.check(unix.Mount("", here, "", unix.MS_REMOUNT, ""))
+	s.wantError(unix.Unlink(here+"/dir/file"), unix.EROFS)
+	s.wantError(unix.Rename(here+"/dir/file", here+"/moved"), unix.EROFS)
+	s.wantError(unix.Mkdir(here+"/dir/new", 0o755), unix.EROFS)
+	s.wantError(unix.Setxattr(here+"/dir/file", "user.x", nil, 0), unix.EROFS)
+}
+
 func TestAJobGoesOnInItsCachedDirectoryAfterThatIsRenamed(t *testing.T) {
 	s, _ := newDistantScene(t)
 	s.here = mounttest.Start(t, s.binary, s.source(), "--dir-cache", "1h").Dir
