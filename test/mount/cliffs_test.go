@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -140,4 +141,38 @@ func TestAReadOnlyMountStaysSoWhenItIsRemounted(t *testing.T) {
 	s.wantError(os.WriteFile(dir+"/new", nil, 0o644), unix.EROFS)
 	s.wantError(os.Truncate(dir+"/file", 0), unix.EROFS)
 	s.wantContent(dir+"/file", []byte("old"))
+}
+
+// A file that is made here has a provisional id for as long as the kernel knows it, and the handle shows that.
+func TestAMountForgetsTheFilesThatAreOutOfUse(t *testing.T) {
+	const files = 300
+	var system unix.Utsname
+	var major, minor int
+	unix.Uname(&system)
+	if fmt.Sscanf(string(system.Release[:]), "%d.%d", &major, &minor); major*100+minor < 618 {
+		t.Skip("needs Linux 6.18")
+	}
+	s, _ := newDistantScene(t)
+	dir := mounttest.Start(t, s.binary, s.source(), "--memory", "8MiB").Dir + "/dir"
+	s.fill(dir, 1)
+	handleOf := func(name string) string {
+		handle, _, err := unix.NameToHandleAt(unix.AT_FDCWD, dir+name, 0)
+		s.check(err)
+		return string(handle.Bytes())
+	}
+	open := s.open(dir+"/open", os.O_RDWR|os.O_CREATE)
+	idleHandle, openHandle := handleOf("/0"), handleOf("/open")
+	s.eventually("the first file is forgotten", func() bool {
+		// Each try begins with too many, and leaves that file alone for long enough.
+		time.Sleep(1100 * time.Millisecond)
+		s.fill(fmt.Sprint(dir, "/", time.Now().UnixNano()), files)
+		time.Sleep(1100 * time.Millisecond)
+		return handleOf("/0") != idleHandle
+	})
+	if handleOf("/open") != openHandle {
+		t.Error("an open file has been forgotten")
+	}
+	must(open.WriteString("still open"))
+	s.check(open.Close())
+	s.wantContent(s.there+"/dir/open", []byte("still open"))
 }

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"io"
 	"runtime/debug"
 	"unsafe"
 
@@ -67,6 +68,9 @@ func (r *request) tryToRead(uintptr) (isDone bool) {
 	length, err := unix.Read(d.descriptor, in.bytes)
 	for err == unix.EINTR || err == unix.ENOENT { // The latter is for a request that was withdrawn.
 		length, err = unix.Read(d.descriptor, in.bytes)
+	}
+	if err == nil && length == 0 {
+		err = io.EOF
 	}
 	r.readError = err
 	r.wasLarge = length > maxShort
