@@ -15,6 +15,10 @@ It is not for a program that has the directory open with `O_PATH`. `cp` and `mv`
 
 **Tests.** `test/mount/stalenames_test.go`.
 
-**Left.** `cd` makes no request, so a shell that enters by the old name is taken to have been there before. [PLUG4](plug4-open-file-changed-by-an-old-path.md) and [PLUG5](plug5-rename-moves-a-stale-entry.md) were two more gaps, as were [LEAD2](lead2-path-that-cannot-be-checked.md) and [LEAD3](lead3-unseen-caller-let-through.md).
+**What that left.** `cd` makes no request, so a shell that enters by the old name is taken to have been there before. [PLUG4](plug4-open-file-changed-by-an-old-path.md) and [PLUG5](plug5-rename-moves-a-stale-entry.md) were two more gaps, as were [LEAD2](lead2-path-that-cannot-be-checked.md) and [LEAD3](lead3-unseen-caller-let-through.md).
 To refuse every second try would end the case of `cd`, but would fail every job whose directory is renamed.
 Bytes that are older than the cache's time stay readable under old rights.
+
+**The end of it.** Only a mount with `ro` now lets the kernel keep directories. A writable one was paying a request for each open and each change anyway, and
+[one question for a path](../design/one-question-for-a-path.md) costs the same and is exact. What a writable mount loses is the cheap `stat`, and on one that may not trace, the cheap path: `trust-clock` gives that back.
+The checks before changes, links and `O_PATH` went, and so did the search for a directory that was made again. The check before a listing or an open stays, for LOG17.
