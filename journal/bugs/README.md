@@ -9,7 +9,7 @@ and another [what users gained up to b52cb85](before-the-first-release.md).
 ## Open
 
 Many of these were fixed in part. The last column names what is left, as [the known issues](../../docs/known-issues.md) list it.
-CREATE1 has no entry, and is told in [that of its design](../design/creates-outside-the-lock.md#trying-to-break-it).
+CREATE1 and RIGHTS1 have no entry, and are told in [that of their design](../design/creates-outside-the-lock.md#trying-to-break-it). So is [RIGHTS2](../design/guessed-listings.md#what-a-second-reader-tried).
 
 | Package | Entry | What went wrong | Open as |
 |---|---|---|---|
@@ -100,17 +100,14 @@ CREATE1 has no entry, and is told in [that of its design](../design/creates-outs
 | `mount` | [LOG26](log26-refused-truncation-takes-effect.md) | Beside `O_DIRECT`, a truncation took effect and got EIO | LOG26 |
 | `mount` | [MOUNT5](mount5-unlink-made-twice.md) | After two minutes without a network, one `unlink` removed two files | MOUNT5 |
 | `mount` | [NATIVE1](native1-store-past-the-old-end.md) | A store into bytes that another machine had just appended was lost, although `msync` succeeded. Also RECORD6 and NATIVE7 | NATIVE1 |
-| `mount` | [NATIVE4](native4-old-names-of-files.md) | With `cache`, a listing brought an old name back, and a save overwrote another file. Also GROMMET1 and NATIVE8 | NATIVE8 |
 | `mount` | [NATIVE9](native9-pages-are-stored-before-their-answer.md) | Programs that ended well lost their mapped stores. Also NATIVE3, NATIVE10, APP3, SHORT1 and most of GAFF2 | GAFF2 |
 | `mount` | [PIPE1](pipe1-removed-fifo.md) | On a native mount, `fchmod` of a removed FIFO gets ESTALE | PIPE1 |
 | `mount` | [PLUG3](plug3-getcwd-shows-a-made-up-name.md) | `getcwd` gave a name that had never existed, after another machine had renamed the directory. It came with the fix of ASTRAY1 | PLUG3 |
-| `mount` | [PLUG4](plug4-open-file-changed-by-an-old-path.md) | With `dir-cache`, `truncate` by a path emptied a file in a renamed directory, if any program had that open. It was a gap in the fix of WEEK2 | WEEK2 |
 | `mount` | [PUB7](pub7-refused-writes-are-hidden.md) | With write-behind, a refused write showed as an early end of file, a hole or SIGBUS. Also PUB4 and LOG29 | PUB7 |
 | `mount` | [RECORD8](record8-link-waits-for-itself.md) | A `link` into a mount's top waited for itself for 10 s | RECORD8 |
 | `mount` | [SOCKET2](socket2-limit-fails-a-mounts-saves.md) | A low limit of bandwidth can make a native mount's saves fail with EIO. It is open | SOCKET2 |
 | `mount` | [TRIAL1](trial1-two-savers-of-one-file.md) | Programs that saved one file at once got EIO from a mount that could not trace them | TRIAL1 |
 | `mount` | [USER3](user3-position-after-an-append.md) | The file position after an append pointed at another machine's record | USER3 |
-| `mount` | [WEEK2](week2-changes-through-a-stale-path.md) | With `dir-cache`, writes and `rm -rf` went into a directory that another machine had renamed. Also LOG17 | WEEK2 |
 | `mount` | [WEEK7](week7-removed-directory-is-stale.md) | A directory that another machine has removed gives ESTALE, where a local disk gives ENOENT. It is open | WEEK7 |
 | `mount` | [WEEK8, PUB5](week8-snapshot-seems-writable.md) | `access` said that a snapshot could be written | PUB5 |
 | `csi` | [LIMIT1, SPEC4](limit1-pods-mount-every-volume.md) | A pod that reached the NFS port had every volume, and a node ran out of ports | SPEC4 |
@@ -626,10 +623,12 @@ These were fixed, or shown to be [beyond any server](../../docs/promises.md#what
 | [MOUNT15](mount15-tail-reads-zeros.md) | `tail -f` read zeros that nobody wrote |
 | [MOUNT16](mount16-fatal-signals.md) | Some fatal signals did not end the wait for a front-end |
 | [MOUNT17](mount17-sigterm-unmounts-successor.md) | SIGTERM to a mount that had been detached unmounted its successor |
+| [NATIVE4](native4-old-names-of-files.md) | With `cache`, a listing brought an old name back, and a save overwrote another file. Also GROMMET1 and NATIVE8 |
 | [NATIVE5](native5-own-blocks-drop-later-ones.md) | With write-behind, a background job exited with 0, and kept 3 of its 70 MiB |
 | [PAUSE1](pause1-lease-outlasts-a-hidden-pause.md) | A directory's lease outlasted a pause that a hypervisor hid |
 | [PLUG1](plug1-last-closes-wait-for-pages.md) | Programs that closed their lock files together deadlocked the native mount. It came with the fix of LIMIT8 |
 | [PLUG2](plug2-torn-append-after-a-lost-reply.md) | A torn append was acked when a front-end was killed. It was a gap in the fix of LIMIT9 |
+| [PLUG4](plug4-open-file-changed-by-an-old-path.md) | With `dir-cache`, `truncate` by a path emptied a file in a renamed directory, if any program had that open. It was a gap in the fix of WEEK2 |
 | [PLUG5](plug5-rename-moves-a-stale-entry.md) | With `dir-cache`, the new name of a renamed directory showed another directory's files |
 | [PUB3](pub3-no-holes-for-lseek.md) | `lseek` found no holes, so `tar -S` of a sparse TiB would have taken days |
 | [RECORD7](record7-recall-starts-again.md) | A dead mount's map lease never ended for a client that resent its call within 5 s |
@@ -653,6 +652,7 @@ These were fixed, or shown to be [beyond any server](../../docs/promises.md#what
 | [TOOL8](tool8-address-passes-to-another-cluster.md) | A mount gave ESTALE when a front-end's address passed to another cluster |
 | [USER2](user2-write-under-a-mapping.md) | On one mount, a `write` and `fsync` was lost to a mapping of its page |
 | [USER4](user4-reader-of-a-replaced-file.md) | On one mount, a rename over a file killed a reader that had just opened it |
+| [WEEK2](week2-changes-through-a-stale-path.md) | With `dir-cache`, writes and `rm -rf` went into a directory that another machine had renamed. Also LOG17 |
 
 ### `csi`
 

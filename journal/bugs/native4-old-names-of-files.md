@@ -15,6 +15,5 @@ That also ends GROMMET1, whose EINTR guarded a rename between two cached links. 
 
 **Tests.** `ASaveByACachedNameSparesTheFileThatHadIt`, `AListingThatGoesOnHidesNoNewFile`, `AnOldKernelRenamesAnOpenLinkWhenAnotherIsRemoved` and `AnOpenLinkInACachedDirectoryIsUnlinkedAfterAnotherWasReplaced`.
 
-**Left.** A mount that may not trace its callers can still give NATIVE8's EINTR, once.
-
-**Marked test of what is left.** `TestAnOpenLinkIsUnlinkedThroughAMountThatMayNotTrace` in `test/mount`.
+**The rest.** A mount that may not trace its callers could still give NATIVE8's EINTR, once. That ended with [WEEK2](week2-changes-through-a-stale-path.md), since a mount that can unlink keeps no directories.
+`TestAnOpenLinkIsUnlinkedThroughAMountThatMayNotTrace` in `test/mount` shows it.

@@ -157,3 +157,17 @@ func TestTheKernelIsToldOfANewModeWhileTheTopIsLocked(t *testing.T) {
 		t.Error("the mount's lookup has waited for the lock until it gave up")
 	}
 }
+
+func TestAnOpenLinkIsUnlinkedThroughAMountThatMayNotTrace(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.here = s.mountUntracing("--dir-cache", "1h")
+	s.runPython(`
+write(here, b"old")
+os.link(here, here + "2")
+file = os.open(here + "2", os.O_RDONLY)
+os.stat(here)
+write(there + ".new", b"new")
+os.rename(there + ".new", there)
+os.unlink(here + "2")
+`)
+}

@@ -464,21 +464,6 @@ mapped(file, 8192)[4096]
 `)
 }
 
-func TestAnOpenLinkIsUnlinkedThroughAMountThatMayNotTrace(t *testing.T) {
-	openbug.OnRequest(t, "NATIVE8", `Interrupted system call`)
-	s, _ := newDistantScene(t)
-	s.here = s.mountUntracing("--dir-cache", "1h")
-	s.runPython(`
-write(here, b"old")
-os.link(here, here + "2")
-file = os.open(here + "2", os.O_RDONLY)
-os.stat(here)
-write(there + ".new", b"new")
-os.rename(there + ".new", there)
-os.unlink(here + "2")
-`)
-}
-
 // A remount has the kernel drop this mount's unused names, as a shortage of memory would.
 func TestTheKernelIsToldOfANewModeAfterItHasDroppedItsNames(t *testing.T) {
 	openbug.OnRequest(t, "RECORD8", `the mount's lookup has waited for the lock until it gave up`)

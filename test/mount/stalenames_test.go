@@ -30,7 +30,7 @@ func TestAListingThatGoesOnHidesNoNewFile(t *testing.T) {
 	s.runPython(`
 def list_more(): assert libc.getdents64(listing, ctypes.create_string_buffer(8192), 8192) > 0
 os.mkdir(there)
-for i in range(80): os.mknod(f"{there}/f{i:03}") # The kernel takes that many in two parts.
+for i in range(300): os.mknod(f"{there}/f{i:03}") # The kernel takes that many in two parts.
 first, *_, last = ["/" + name for name in os.listdir(there)]
 listing = os.open(here, os.O_RDONLY)
 list_more()
@@ -201,15 +201,15 @@ func TestNothingIsChangedThroughALinkInARenamedCachedDirectory(t *testing.T) {
 	s.check(unix.Unlinkat(inKept, "out/result", 0))
 }
 
-func TestNothingIsChangedThroughACachedPathThatCannotBeChecked(t *testing.T) {
+func TestNothingIsListedThroughACachedPathThatCannotBeChecked(t *testing.T) {
 	s, network := newDistantScene(t)
-	s.here = mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/", "--dir-cache", "1h").Dir
-	s.mkdirs(s.here, "/results")
-	s.write(s.here+"/results/out", []byte("first"))
+	s.mkdirs(s.there, "/results")
+	s.here = mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/", "-o", "ro,dir-cache=1h").Dir
+	s.names(s.here + "/results")
 	s.check(unix.Rename(s.there+"/results", s.there+"/kept"))
 	network.failsViews.Store(true)
-	s.wantError(unix.Unlink(s.here+"/results/out"), unix.EIO)
-	s.wantContent(s.there+"/kept/out", []byte("first"))
+	_, err := os.ReadDir(s.here + "/results")
+	s.wantError(err, unix.EIO)
 }
 
 func TestACallerThatTheMountCannotSeeChangesNothingThroughAnOldName(t *testing.T) {
