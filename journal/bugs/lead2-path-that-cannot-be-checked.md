@@ -8,4 +8,4 @@
 
 **Fix.** The call fails with that error.
 
-**Test.** `TestNothingIsChangedThroughACachedPathThatCannotBeChecked`.
+**Test.** `TestNothingIsListedThroughACachedPathThatCannotBeChecked`.
