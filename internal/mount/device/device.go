@@ -47,6 +47,8 @@ type Device struct {
 	// idle counts the workers that have no request.
 	idle atomic.Int32
 
+	poller poller
+
 	mu sync.Mutex
 	// running has the requests that may yet be interrupted, by their numbers.
 	running  map[uint64]*request
@@ -99,12 +101,6 @@ func (d *Device) Serve() {
 	d.file.Close()
 }
 
-// HasRequest reports whether one is waiting to be taken. It is for a request that is being served.
-func (d *Device) HasRequest() bool {
-	ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(d.descriptor), Events: unix.POLLIN}}, 0)
-	return ready > 0
-}
-
 func (d *Device) addWorker() {
 	d.idle.Add(1)
 	d.workers.Go(d.work)
@@ -123,6 +119,7 @@ func (d *Device) work() {
 		}
 		d.NoteRequest()
 		r.serve()
+		d.pollIfLone(r)
 		if d.idle.Load() >= maxIdleWorkers {
 			return
 		}

@@ -120,6 +120,7 @@ func (r *request) borrow(size uint32) []byte {
 
 func (r *request) serve() {
 	defer r.release()
+	r.answerHeader = fuse.OutHeader{}
 	r.parts = append(r.parts, bytesOf(&r.answerHeader))
 	switch r.header().Opcode {
 	case opForget, opBatchForget:
