@@ -25,7 +25,7 @@
 
 | | |
 |---|---|
-| Memory still follows the files that the kernel knows | The manual now gives the price. To evict them would empty the cache that `cache` is for. To build a writable file's state at its first `open` would gain as much as `ro` has, but a training job opens every file |
+| With `cache`, or before Linux 6.18, memory still follows the files that the kernel knows | Otherwise the mount has the kernel prune those that are out of use: see `prune.go`. To evict them would empty the cache that `cache` is for. An older kernel can only be told to drop a name, which also detaches what is mounted there |
 | An `open` for reading still has the kernel go through the caller's mappings: 0.3 µs each, and 7 ms with 20,000 | [GUEST6](../bugs/guest6-read-into-a-mapping.md) needs the answer, and nothing in `/proc` tells exactly that the mappings are unchanged. In a restore by one process with 2,000 thread stacks, it was two fifths of the mounts' CPU |
 | An unlock still opens each mapped file: 0.15 ms each | Only the kernel knows which are dirty. `syncfs` would wait for other programs' pages too |
 | Records with gaps, and IOR's shared file | Each still waits for a durable write of the one below it. To keep that order in one round trip needs a WRITE with several ranges. To fill the gaps with zeros would overtake other machines' writes there |

@@ -52,4 +52,4 @@ Python, four directories deep, on five cores of a busy machine. Each figure is o
 The kernel's requests stay: eleven for that `stat`, and a look at the caller for six of them. They are now most of its time. Only a cache in the kernel removes them, so `dir-cache` is still quicker, and still not recommended.
 A mount that may not trace, or runs before Linux 5.10, makes the calls that it made before.
 
-**WEEK2, GUEST10, PLUG3 and PUB5 are as they were.** The first needs `dir-cache` or `cache`, and the others are of calls that send no request, or of following a move.
+[WEEK2](../bugs/week2-changes-through-a-stale-path.md) ended when this replaced `dir-cache` on mounts that can write. **GUEST10, PLUG3 and PUB5 are as they were.** They are of calls that send no request, or of following a move.

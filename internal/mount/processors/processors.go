@@ -55,12 +55,7 @@ func New() *Governor {
 
 // Run returns when ctx ends.
 func (g *Governor) Run(ctx context.Context) {
-	if os.Getenv("X_NOSLACK") == "" {
-		calmMonitor()
-	}
-	if os.Getenv("X_NOGOV") != "" {
-		return
-	}
+	calmMonitor()
 	g.change(func(p *policy) { p.count = 1 })
 	for {
 		g.isResting.Store(true)
