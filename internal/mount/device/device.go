@@ -9,21 +9,26 @@
 package device
 
 import (
-	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
 
-// maxIdleWorkers bounds those that are kept. A new one has to grow its stack.
-const maxIdleWorkers = 64
+const (
+	// maxIdleWorkers bounds those that are kept. A new one has to grow its stack.
+	maxIdleWorkers = 64
+	// pauseAfterError keeps a read that always fails from taking a whole core.
+	pauseAfterError = 10 * time.Millisecond
+)
 
 // Options say who answers the requests.
 type Options struct {
@@ -110,9 +115,13 @@ func (d *Device) addWorker() {
 func (d *Device) work() {
 	r := newRequest(d)
 	for {
-		if err := d.receive(r); err != nil {
-			d.end(err)
+		if err := d.receive(r); hasEnded(err) {
+			d.end()
 			return
+		} else if err != nil {
+			d.Logger.Error("a request of the kernel's could not be read", "error", err)
+			time.Sleep(pauseAfterError)
+			continue
 		}
 		if d.idle.Add(-1) == 0 {
 			d.addWorker()
@@ -142,13 +151,12 @@ func (d *Device) receive(r *request) error {
 	return r.readError
 }
 
+func hasEnded(err error) bool { return err == unix.ENODEV || err == unix.ECONNABORTED || err == io.EOF }
+
 // end interrupts the requests that are running, since nobody is left to wait for them.
-func (d *Device) end(cause error) {
+func (d *Device) end() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if !d.hasEnded && !errors.Is(cause, unix.ENODEV) {
-		d.Logger.Error("the kernel's requests can no longer be read", "error", cause)
-	}
 	d.hasEnded = true
 	for number := range d.running {
 		d.interruptLocked(number)

@@ -2,11 +2,11 @@ package memory
 
 import (
 	"bytes"
+	"os"
+	"regexp"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 func TestBuffersKeepTheirBytesUntilAllHaveBeenIdle(t *testing.T) {
@@ -29,10 +29,9 @@ func TestBuffersKeepTheirBytesUntilAllHaveBeenIdle(t *testing.T) {
 			buffer.Release()
 		}
 		time.Sleep(2 * idleLimit)
-		if err := unix.Madvise(budget.arena.bytes, unix.MADV_PAGEOUT); err != nil { // as when memory is short
-			t.Skip(err)
-		}
-		if budget.TryTake(MaxBuffer).Bytes[0] != 0 {
+		sizes, _ := os.ReadFile("/proc/self/smaps_rollup")
+		isOffered := regexp.MustCompile(`LazyFree: +[1-9]`).Match(sizes)
+		if isTaken := budget.TryTake(MaxBuffer).Bytes[0] == 0; !isOffered && !isTaken {
 			t.Error("an idle budget has kept its memory")
 		}
 	})

@@ -1,0 +1,78 @@
+# What a request of the kernel's costs the mount
+
+*2027-01-10. In force.* The mount reads `/dev/fuse` from Go's poller, uses only as many processors as it keeps busy, and stays awake for a lone program's next request.
+
+## The problem
+
+At 80 over 24 on 32 cores, 64 mounts stalled for 7.2 s where NFS calls took 2.6, and their samples' p99 was 3.8 s. On 128 machines, eight mounts took 54 s of CPU for a round, three fifths of it in the kernel.
+
+`perf record -g` of eight mounts, with 20 front-ends, 6 enclosures and 250 writers on four cores, showed where that went. Two rounds took the mounts 37 s.
+
+| Share of the mounts' CPU | Before | After |
+|---|---|---|
+| Go's monitor thread, which wakes every 20 µs | 10.6% | 2.5% |
+| Go's scheduler, with its futexes and its poller | 8.4% | 6.7% |
+| Faults of fresh memory, most for write-behind | 9% | 2% |
+| Reading `/proc/PID/status`, for each thread of each open file | 4.6% | about 1.5% |
+| Looks at the caller's system call and path | 7% | 10% |
+| Reading requests, with the copy of their bytes | 7% | 7% |
+| Answers, with their copies and wake-ups | 8% | 15% |
+| Switches between threads, for about 330,000 requests | 950,000 | 260,000 |
+
+The second profile was of a mount under `SCHED_BATCH`, with under half of the first one's time. **The copies of the bytes were not the cost,** as we had thought. The switches were, and they slowed every other process too.
+
+| For a file two directories deep, from one thread | Create, write, `fsync` | Open, `fstat`, read | `unlink` |
+|---|---|---|---|
+| The kernel's requests | 14 | 12 | 9 |
+| The mount's system calls: before; now | 111; 111 | 79; 99 | 59; 74 |
+| Its switches | 51; 27 | 35; 21 | 27; 17 |
+| Its CPU, ms, on a busy machine | 2.4; 1.8 | 1.8; 1.0 | 1.2; 0.8 |
+
+That is without the poll below. The floor is two system calls for each request, and two for each call to the cluster: about 34, 30 and 22. Each check of a directory takes two more, for the look at its caller.
+A MiB is copied three times on its way out: into the mount, into write-behind and into the socket. It is copied twice on its way in.
+
+## The options
+
+| Option | |
+|---|---|
+| Fewer requests | Only a cache in the kernel removes them, and [that is not exact](one-question-for-a-path.md). `FOPEN_NOFLUSH` would keep a close from releasing locks |
+| `GOMAXPROCS=1`, with go-fuse's loop | 27 s for 37. But a thread that sleeps in a read then holds the only processor, until the monitor takes it |
+| go-fuse's `ProtocolServer` behind a loop of ours | It copies a READ's bytes once more, and has no notices |
+| **A loop of ours in Go's poller** | Chosen: package `device`. An earlier trial gained nothing by that alone, since each spare processor still woke a thread |
+| **As many processors as are kept busy** | Chosen: package `processors`. A fixed small number would cap the rate of eight ranks. A system call that waits for the mount itself first takes them all back |
+| **A timer slack of 1 ms for the monitor alone** | Chosen. For every thread it would also stretch the mount's own short sleeps |
+| `SCHED_BATCH`, as crowded nodes have | See below. Beside programs that compute, a `stat` took 4.1 ms for 1.0. A training machine is full of those |
+| **One record of a process for all its threads and files** | Chosen. `tgkill` with no signal tells whether a thread belongs to one that was seen in the last 250 ms |
+| **`MADV_FREE` for idle buffers, and one arena for reads and writes** | Chosen. A fresh GB cost 2 s on this virtual machine, and each checkpoint paid that again |
+| **A request's context and timer only once it waits** | Chosen. They were 3% |
+| Hold a writer to eight unsent blocks from its first, and not only once an answer is late | The samples' p99 was 758 ms for 860, which is within the noise. Not kept |
+
+@@WHOLE@@
+
+## A lone program
+
+Median µs of 400 calls by Python, four directories deep, with the mounts taking turns against one cluster on a busy machine.
+
+| | `stat` | Read | `stat`, beside programs that fill the cores | Read, beside those |
+|---|---|---|---|---|
+| Before | 1,593 | 3,984 | 1,387 | 3,426 |
+| The new loop | 1,470 | 4,069 | 1,104 | 2,790 |
+| ...which polls for 50 µs after a lone request | 1,147 | 3,685 | 983 | 2,200 |
+| ...under `SCHED_BATCH` | 1,486, with no poll | 3,996 | 4,124 | 11,994 |
+
+The last two columns are of 100 calls, at another time. That poll replaces the one for [a stream's reads](mount-transfers.md#lending-read-ahead-to-the-kernel).
+
+## Where a sample waits
+
+Not in the kernel's background queue: its requests never enter that. Nor behind the mount's own writes, which have other connections. It waits for a core, at each of its twelve requests, and the benchmark's readers then fall behind their schedule.
+25d8cf4e's samples were quicker because its writers slept on their directory's lock, and left the cores idle.
+
+Eight front-ends behind shaped links, four mounts and 64 writers of 600 MiB in all. Each figure is one run, on a busy machine.
+
+| The samples' p99 in a save, ms | NFS calls | Before | Now |
+|---|---|---|---|
+| Links of 15 MB/s, and four cores for everything | 946 | 1,081 | |
+| Links of 25 MB/s, and one core for the load and the mounts | 528 | 938 | 696 |
+
+    test/shaped/run.py --enclosures 8 --frontends 8 --drive-size 2GiB --frontend-link 25 --load-cores 3 --frontend-cores 0-2 --enclosure-cores 0-2 --protocol mount SHOAL \
+        -- --size 600MiB --writers 64 --small-files 8 --rounds 1 --readers 96 --sample-rate 60 --stream-rate 0 --files 300 --shards 1 --interval 1s
