@@ -1,4 +1,4 @@
-// Package processors lets Go use only as many as the process keeps busy.
+// Package processors lets Go use only one until the process keeps that busy, and then more in proportion.
 //
 // With one to spare, Go wakes another thread for each goroutine that becomes ready, and that thread then looks for
 // work and sleeps again. A request of the kernel's takes less time than that. On a machine whose cores are all
@@ -7,6 +7,7 @@ package processors
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime"
 	"sync"
@@ -21,10 +22,9 @@ import (
 const (
 	// interval is how often the use of them is measured, while there is any.
 	interval = 40 * time.Millisecond
-	// There are enough if each is in use for less than comfortable of the time.
-	comfortable = 0.6
-	// Beyond saturated nothing tells how many are needed, and their number grows by a factor.
-	saturated, growth = 0.85, 4
+	// One is enough while it is in use for less than comfortable of the time. Beyond that there are
+	// perCore for each core in use, since a system call that copies a MiB keeps its processor meanwhile.
+	comfortable, perCore = 0.6, 4
 	// patience is for how many intervals in a row there must be too many, before any are given up.
 	patience = 12
 	// monitorSlack is how late Go's monitor thread may wake, in nanoseconds.
@@ -109,9 +109,9 @@ func (g *Governor) change(edit func(*policy)) (count int) {
 
 // observe is told how many cores the process has used in an interval, on average.
 func (p *policy) observe(busy float64) {
-	need := int(busy/comfortable) + 1
-	if busy > saturated*float64(p.count) {
-		need = max(need, growth*p.count)
+	need := 1
+	if busy >= comfortable {
+		need = int(math.Ceil(perCore * busy))
 	}
 	if need >= p.count {
 		p.set(need)

@@ -22,7 +22,7 @@ func TestAProcessGetsTheProcessorsThatItCanUseAndThenKeepsThatNumber(t *testing.
 		}
 		run(2 * patience)
 		settled := p.count
-		if count := float64(settled); count < wanted || count > wanted/comfortable+1 {
+		if count := float64(settled); count < wanted || count > perCore*wanted+1 || (wanted < comfortable && settled > 1) {
 			t.Fatalf("work for %.2f cores has settled at %d processors", wanted, settled)
 		}
 		for range 2 * patience {
