@@ -1,6 +1,6 @@
 # What a request of the kernel's costs the mount
 
-*2027-01-10. In force.* The mount reads `/dev/fuse` from Go's poller, uses only as many processors as it keeps busy, and stays awake for a lone program's next request.
+*2027-01-10. In force.* The mount reads `/dev/fuse` from Go's poller, uses one processor until it keeps that busy, and stays awake for a lone program's next request.
 
 ## The problem
 
@@ -38,16 +38,44 @@ A MiB is copied three times on its way out: into the mount, into write-behind an
 | Fewer requests | Only a cache in the kernel removes them, and [that is not exact](one-question-for-a-path.md). `FOPEN_NOFLUSH` would keep a close from releasing locks |
 | `GOMAXPROCS=1`, with go-fuse's loop | 27 s for 37. But a thread that sleeps in a read then holds the only processor, until the monitor takes it |
 | go-fuse's `ProtocolServer` behind a loop of ours | It copies a READ's bytes once more, and has no notices |
-| **A loop of ours in Go's poller** | Chosen: package `device`. An earlier trial gained nothing by that alone, since each spare processor still woke a thread |
-| **As many processors as are kept busy** | Chosen: package `processors`. A fixed small number would cap the rate of eight ranks. A system call that waits for the mount itself first takes them all back |
+| **A loop of ours in Go's poller** | Chosen: package `device`. The review of 25d8cf4e gained nothing by that, but here it is most of the gain |
+| **One processor until that is busy, and then four for each core in use** | Chosen: package `processors`. A fixed small number would cap the rate of eight ranks. A system call that waits for the mount itself first takes them all back |
 | **A timer slack of 1 ms for the monitor alone** | Chosen. For every thread it would also stretch the mount's own short sleeps |
 | `SCHED_BATCH`, as crowded nodes have | See below. Beside programs that compute, a `stat` took 4.1 ms for 1.0. A training machine is full of those |
 | **One record of a process for all its threads and files** | Chosen. `tgkill` with no signal tells whether a thread belongs to one that was seen in the last 250 ms |
 | **`MADV_FREE` for idle buffers, and one arena for reads and writes** | Chosen. A fresh GB cost 2 s on this virtual machine, and each checkpoint paid that again |
 | **A request's context and timer only once it waits** | Chosen. They were 3% |
+| **A look at the thread before `/proc/PID/stat`** | Chosen. For that file the kernel visits every thread, and a slow request reads it twice a second. It was 5% at the whole size |
 | Hold a writer to eight unsent blocks from its first, and not only once an answer is late | The samples' p99 was 758 ms for 860, which is within the noise. Not kept |
 
-@@WHOLE@@
+## At the whole size
+
+80 front-ends over 24 enclosures, 64 mounts and 2,000 writers of 4 GiB on 32 cores. Each row is one run of two rounds, in this order, **on one cluster that kept its last checkpoints.**
+Late second rounds were slow, perhaps for that, and NFS calls were slower than in earlier runs. So only the CPU and the restores say much.
+
+| | Stalls, s | Restore | Delete | Samples' p99 in a save | Mounts' CPU, s |
+|---|---|---|---|---|---|
+| NFS calls, on fresh drives | 6.0, 4.4 | 2.6 | 2.5 | 3.3 | |
+| The new mount | 7.6, 8.1 | 4.0 | 3.7 | 4.4 | 210 |
+| NFS calls | 2.9, 5.1 | 2.1 | 3.3 | 1.9 | |
+| The new mount under `SCHED_BATCH` | 8.0, 7.4 | 4.0 | 3.6 | 5.8 | 205 |
+| Before | 10.3, 20.9 | 6.0 | 4.9 | 10.2 | 521 |
+| The new mount with all 32 processors | 6.4, 7.4 | 4.3 | 3.7 | 4.4 | 253 |
+| ...with a first ping after 350 ms, not 100 | 5.4, 12.8 | 3.9 | 3.7 | 3.1 | 192 |
+| The new mount, under `perf` | 6.1, 11.2 | 4.0 | 3.9 | 3.4 | 197 |
+
+That build had neither the poll below nor the look at the thread, and grew to only 1.7 processors for each core in use. **Its lone streams were 5 to 12% slower:** a reader had 1,188 and 1,170 MB/s for 1,301 and 1,325,
+and eight writers 2,248 and 2,072 for 2,340 and 2,631. So a busy mount now gets more processors. Whether that has cured it was not measured.
+
+**Wrong guess:** that the later ping would be free. The mounts gave up 20 healthy front-ends, against 0 to 3. **Nor did `SCHED_BATCH` gain anything here,** although it seemed to on four cores.
+
+## What stands in the way
+
+- **The kernel's requests.** The profile is now flat. Its largest items are the wake-ups of callers, and of the mount, which a virtual machine makes dear. The mounts still take about two fifths of what the nodes take for the saves and restores.
+- **The calls.** For each two rounds the mounts made 49,000 DIRS and 10,000 GETATTRs that NFS clients do not, and the nodes took half as much CPU again for a GB.
+- **Verdicts of slowness.** Under this even overload the mounts called a front-end slow 500 to 1,900 times in a run. Each sends a lane's names elsewhere for a while. The runs with most had the slowest rounds, but which is the cause was not found.
+- **A crowd's unlink** takes about 20 requests. I expect the delete on 128 machines, from one client with four cores, to follow their cost. It was not measured there.
+- **`ceph-fuse`.** In one run each of the review's script on four busy cores, the mount had 0.9 of its rate for `stat`, 1.0 for reads, 1.1 for unlinks, and 0.5 for creates, or 0.7 with eight at once. Before, it had 0.8, 0.75, 0.65, 0.4 and 0.6.
 
 ## A lone program
 
@@ -64,8 +92,8 @@ The last two columns are of 100 calls, at another time. That poll replaces the o
 
 ## Where a sample waits
 
-Not in the kernel's background queue: its requests never enter that. Nor behind the mount's own writes, which have other connections. It waits for a core, at each of its twelve requests, and the benchmark's readers then fall behind their schedule.
-25d8cf4e's samples were quicker because its writers slept on their directory's lock, and left the cores idle.
+Not in the kernel's background queue: its requests never enter that. Nor behind the mount's own writes, which have other connections. Where links are the limit it is as quick as an NFS call, and it falls behind as cores grow short. So I take it to wait for a core, at each of its twelve requests,
+and the benchmark's readers then fall behind their schedule. Single samples were not traced. 25d8cf4e's were probably quicker because its writers slept on their directory's lock, and left the cores idle.
 
 Eight front-ends behind shaped links, four mounts and 64 writers of 600 MiB in all. Each figure is one run, on a busy machine.
 

@@ -80,7 +80,7 @@ These showed nothing wrong:
 
 ## What is left
 
-- **CPU.** With every node, mount and writer on the same cores, that is now the limit. A small file takes about 16 of the kernel's requests, and an unlink in a crowd about 20. A quarter of a mount's CPU is Go's scheduler and its monitor thread. A timer slack of 2 ms for that thread gained nothing that could be measured.
+- **CPU** ([since halved](cost-of-a-request.md)). With every node, mount and writer on the same cores, that is now the limit. A small file takes about 16 of the kernel's requests, and an unlink in a crowd about 20. A quarter of a mount's CPU is Go's scheduler and its monitor thread. A timer slack of 2 ms for that thread gained nothing that could be measured.
   On the 128 machines the mounts took about 9 s of CPU for each GB. One machine, with the same files for each mount, took 1.4 s, mostly in three copies and with no single large item. To fault the write-behind memory in again added a tenth or so. The difference is not explained.
 - While old rights are kept from the kernel, for about one round trip, it may let a `cd` into a directory that has just been closed. The cluster judges every call there.
 - A create whose name is taken uses up the kernel's one second try. With 18 threads making, renaming and removing six names, about one `open` with `O_CREAT` in 500 got ESTALE on an emulated Linux 6.1. Before, it was none in 423 there, and one in 2,000 on 7.3.
