@@ -6,7 +6,7 @@ So did every relative path after `cd out`. Found by a tester of the clients. It 
 **Cause.** The kernel walks a path afresh after ESTALE, but not if that came from the lookup of the name that is to be made. And nothing dropped what it had of the old directory.
 
 **Fix.** A lookup that finds its directory gone drops that directory's attributes, so the next call that passes it meets ESTALE in time. The mount then asks the cluster for the same path, from the root.
-If that has no such name, the answer is ENOENT. The kernel goes on to the `mkdir` itself, meets ESTALE there, and starts again (`internal/mount/remade.go`).
+If that has no such name, the answer is ENOENT. The kernel goes on to the `mkdir` itself, meets ESTALE there, and starts again. That search went with [WEEK2](week2-changes-through-a-stale-path.md), since only a read-only mount now keeps directories.
 ENOENT for every name would be wrong: the lookup may be of the middle of a path, and the new directory may have that name. Nor is it given if a directory above has only been moved, since the caller may be in that.
 Nor is it given [with `cache`](foam2-cached-link-to-a-removed-directory.md), where the first such call still gets ESTALE.
 
