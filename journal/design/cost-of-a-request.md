@@ -74,7 +74,7 @@ and eight writers 2,248 and 2,072 for 2,340 and 2,631. So a busy mount now gets 
 - **The kernel's requests.** The profile is now flat. Its largest items are the wake-ups of callers, and of the mount, which a virtual machine makes dear. The mounts still take about two fifths of what the nodes take for the saves and restores.
 - **The calls.** For each two rounds the mounts made 49,000 DIRS and 10,000 GETATTRs that NFS clients do not, and the nodes took half as much CPU again for a GB.
 - **Verdicts of slowness.** Under this even overload the mounts called a front-end slow 500 to 1,900 times in a run. Each sends a lane's names elsewhere for a while. The runs with most had the slowest rounds, but which is the cause was not found.
-- **A crowd's unlink** takes about 20 requests. I expect the delete on 128 machines, from one client with four cores, to follow their cost. It was not measured there.
+- **A crowd's unlink** takes about 20 requests. [On 128 machines](../runs/the-tail-at-the-whole-size.md), from one client with four cores, the delete fell from 13.4 s to 9.7, against 5.2 over NFS. The mounts took half the CPU there.
 - **`ceph-fuse`.** In one run each of the review's script on four busy cores, the mount had 0.9 of its rate for `stat`, 1.0 for reads, 1.1 for unlinks, and 0.5 for creates, or 0.7 with eight at once. Before, it had 0.8, 0.75, 0.65, 0.4 and 0.6.
 
 ## A lone program
