@@ -125,6 +125,9 @@ sinks() {
 	for ((e = 0; e < enclosures; e++)); do printf "%s:$((sink_port + e))\n" "${enclosure_hosts[@]}"; done
 }
 
+# serves ADMIN_PORT also succeeds for a front-end that stands aside.
+serves() { [[ $(curl -sS --noproxy '*' -o /dev/null -w '%{http_code}' "127.0.0.1:$1/healthz") =~ 200|404 ]]; }
+
 # The machines wait for each other by their relays. The first sink listens once the cluster has its
 # export and its key, and a front-end's relay once that front-end serves and every sink listens.
 start_frontends() {
@@ -132,10 +135,11 @@ start_frontends() {
 	patiently listens "${enclosure_hosts[0]}" $sink_port
 	for ((f = 0; f < frontends; f++)); do
 		spawn "fe$f" "$shoal" frontend "${key[@]}" --seed "${enclosure_hosts[0]}:9100" --name "$me-$f" \
-			--nfs ":$((nfs_port + f))" --s3 ":$((s3_port + f))" --admin "127.0.0.1:$((admin_port + f))" "${frontend_flags[@]}"
+			--nfs ":$((nfs_port + f))" --s3 ":$((s3_port + f))" \
+			--admin ":$((admin_port + f))" --admin-token-file "$work/token" "${frontend_flags[@]}"
 	done
 	for ((f = 0; f < frontends; f++)); do
-		patiently curl -fsS --noproxy '*' "127.0.0.1:$((admin_port + f))/healthz" || { tail -n 3 "$work/fe$f.log" >&2 && return 1; }
+		patiently serves $((admin_port + f)) || { tail -n 3 "$work/fe$f.log" >&2 && return 1; }
 		spawn "relay$f" "$loader" bench relay --listen ":$((relay_port + f))" --sinks "$(sinks | paste -sd,)" \
 			--pids "$(<"$work/fe$f.pid")" --admin "http://127.0.0.1:$((admin_port + f))"
 	done
@@ -167,8 +171,8 @@ endpoints() {
 	local host f sink number=0 frontend_list=() enclosure_list=()
 	for host in "${frontend_hosts[@]}"; do
 		for ((f = 0; f < frontends; f++)); do
-			frontend_list+=("$(printf '{"name": "%s", "nfs": "%s", "mount": "%s", "s3": "http://%s", "relay": "%s"}' "$host-$f" \
-				"$host:"{$((nfs_port + f)),$((nfs_port + f)),$((s3_port + f)),$((relay_port + f))})")
+			frontend_list+=("$(printf '{"name": "%s", "nfs": "%s", "mount": "%s", "s3": "http://%s", "admin": "http://%s", "relay": "%s"}' "$host-$f" \
+				"$host:"{$((nfs_port + f)),$((nfs_port + f)),$((s3_port + f)),$((admin_port + f)),$((relay_port + f))})")
 		done
 	done
 	for sink in $(sinks); do enclosure_list+=("{\"name\": \"enc$((number++))\", \"relay\": \"$sink\"}"); done
@@ -181,6 +185,7 @@ step_start() {
 	mkdir -p "$results" "${work%/*}"
 	mkdir -m 700 "$work"
 	install -m 600 "$KEY_FILE" "$work/key"
+	head -c 18 /dev/urandom | base64 >"$work/token"
 	ticks >"$work/ticks"
 	echo "$(date -u +%H%M%S)-$(basename "$1")" >"$work/turn"
 	echo "{\"seeds\": [\"${enclosure_hosts[0]}:9100\", \"${enclosure_hosts[0]}:9101\"], \"key_file\": \"$work/key\"}" >"$SHOAL_CLUSTER"

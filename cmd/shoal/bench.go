@@ -41,6 +41,7 @@ func newBenchCommand() *cobra.Command {
 	f.StringSliceVar(&b.Frontends, "frontends", nil, "`names` of the front-ends to use (default all)")
 	f.Float64Var(&b.Skew, "skew", 0, "spread clients unevenly: the k'th front-end's share is 1/k^skew")
 	f.BoolVar(&b.Pinned, "pinned", false, "each client keeps its first address, as an NFS mount does with no balancer")
+	f.BoolVar(&b.Balanced, "balanced", false, "play a balancer that checks /healthz, and sends a client that reconnects to any healthy front-end")
 	f.IntVar(&b.Connections, "connections", 0, "clients to simulate, each with its own connection (default one for each worker)")
 	f.IntVar(&b.Depth, "depth", b.Depth, "transfers in flight for each large file")
 	f.Var((*byteSize)(&b.WriteSize), "write-size", "size of each NFS write to a large file")

@@ -42,9 +42,9 @@ type Options struct {
 	Frontends []string
 	// Skew gives the k'th front-end a share of 1/k^Skew of the clients.
 	Skew float64
-	// Pinned keeps each client to its first front-end's address. Otherwise a client whose connection
-	// is broken or ended tries another, as DNS or a balancer would have it.
-	Pinned bool
+	// Pinned keeps each client to its first front-end's address. Balanced puts a failover.Balancer before the front-ends.
+	// With neither, a client whose connection is broken or ended tries the next.
+	Pinned, Balanced bool
 	// Connections is the number of simulated clients; zero means one for each worker.
 	Connections int
 	// Depth is how many transfers of one file are in flight.
@@ -212,6 +212,7 @@ func (o *Options) check() error {
 		oneOf("--protocol", []string{o.Protocol}, NFS, S3, POSIX),
 		require(!o.AsMount || (o.Protocol == NFS && len(o.Frontends) == 0 && o.Skew == 0), "--as-mount needs --protocol nfs, and chooses front-ends by itself"),
 		require(!o.AsLinux || (o.Protocol == NFS && !o.AsMount && !o.Unstable), "--as-linux needs --protocol nfs, and goes with neither --as-mount nor --unstable"),
+		require(!o.Balanced || (o.Protocol != POSIX && !o.AsMount && !o.Pinned), "--balanced needs --protocol nfs or s3, and goes with neither --as-mount nor --pinned"),
 		require(o.Depth > 0, "--depth must be at least 1"),
 		require(0 < o.WriteSize && o.WriteSize <= maxTransfer, "--write-size must be at most 1MiB"),
 		require(o.PartSize >= minPartSize, "--part-size must be at least 5MiB"),

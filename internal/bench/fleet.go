@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"net/url"
 	"slices"
 	"sync"
 
@@ -32,7 +33,17 @@ func (o *Options) connector(frontends []clusterfile.Frontend) connector {
 	for _, f := range frontends {
 		mounts, nfs, s3 = append(mounts, f.Mount), append(nfs, f.NFS), append(s3, f.S3)
 	}
+	var balancer *failover.Balancer
+	var started sync.Once
+	var balancerErr error
 	return func(ctx context.Context, protocol string, policy failover.Policy, traffic *traffic) (dialer, error) {
+		if o.Balanced {
+			started.Do(func() { balancer, balancerErr = startBalancer(ctx, frontends) })
+			if balancerErr != nil {
+				return nil, balancerErr
+			}
+			policy.Balancer = balancer
+		}
 		if protocol == S3 {
 			return o.s3Dialer(s3, policy, traffic)
 		}
@@ -61,6 +72,26 @@ func (o *Options) connector(frontends []clusterfile.Frontend) connector {
 			return &s
 		}, nil
 	}
+}
+
+// startBalancer returns one that works until ctx ends.
+func startBalancer(ctx context.Context, frontends []clusterfile.Frontend) (*failover.Balancer, error) {
+	addresses := map[string][]string{}
+	for _, f := range frontends {
+		s3, err := url.Parse(f.S3)
+		if err != nil {
+			return nil, err
+		}
+		if f.Admin == "" || addresses[f.Admin] != nil {
+			return nil, errors.New(`--balanced checks /healthz, so the cluster file must give each front-end its own "admin"`)
+		}
+		addresses[f.Admin] = []string{f.NFS, f.Mount, s3.Host}
+	}
+	balancer := failover.NewBalancer(ctx, addresses)
+	if !slices.ContainsFunc(frontends, func(f clusterfile.Frontend) bool { return balancer.TakesClients(f.NFS) }) {
+		return nil, errors.New("--balanced has found no front-end whose /healthz says 200; check that this machine can reach their --admin addresses")
+	}
+	return balancer, nil
 }
 
 func (o *Options) s3Dialer(endpoints []string, policy failover.Policy, traffic *traffic) (dialer, error) {

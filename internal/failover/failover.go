@@ -24,6 +24,8 @@ type Policy struct {
 	Patience time.Duration
 	// OnRetry, if set, is told why each failed attempt is repeated.
 	OnRetry func(cause error)
+	// Balancer, if set, chooses the front-end of each connection.
+	Balancer *Balancer
 }
 
 // Run calls attempt until it succeeds, fails for good, or patience runs out.

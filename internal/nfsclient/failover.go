@@ -24,6 +24,9 @@ type Failover struct {
 	current int
 	conn    *Conn // to addrs[current]; nil until needed
 	closed  bool
+	// These are for a policy that has a balancer.
+	hasDialled bool
+	untrack    func() bool
 }
 
 // NewFailover starts with the first of addrs. It connects when first used.
@@ -49,7 +52,7 @@ func (f *Failover) RoundTrip(ctx context.Context, call *Call) error {
 	})
 }
 
-func (f *Failover) connect(ctx context.Context) (conn *Conn, err error) {
+func (f *Failover) connect(ctx context.Context) (_ *Conn, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.closed {
@@ -59,13 +62,31 @@ func (f *Failover) connect(ctx context.Context) (conn *Conn, err error) {
 		f.conn = nil
 	}
 	if f.conn == nil {
-		if f.conn, err = DialConn(ctx, f.addrs[f.current], f.policy.Timeout); err != nil {
-			f.advance()
-		} else if f.MaxUnsent > 0 {
-			f.conn.limitUnsent(f.MaxUnsent)
-		}
+		err = f.dial(ctx)
 	}
 	return f.conn, err
+}
+
+func (f *Failover) dial(ctx context.Context) (err error) {
+	balancer := f.policy.Balancer
+	if balancer != nil {
+		f.current = balancer.Choose(f.addrs, !f.hasDialled)
+		f.hasDialled = true
+	}
+	if f.conn, err = DialConn(ctx, f.addrs[f.current], f.policy.Timeout); err != nil {
+		f.advance()
+		return err
+	}
+	if f.MaxUnsent > 0 {
+		f.conn.limitUnsent(f.MaxUnsent)
+	}
+	if balancer != nil {
+		if f.untrack != nil {
+			f.untrack()
+		}
+		f.untrack = balancer.Track(f.addrs[f.current], f.conn)
+	}
+	return nil
 }
 
 // abandon moves on from conn, once for all the calls that failed on it.

@@ -34,6 +34,7 @@ var ErrBroken = errors.New("connection broken")
 type Config struct {
 	// Endpoints are URLs such as http://127.0.0.1:9000. A Client stays with
 	// the first until that fails or ends a connection, then moves to the next.
+	// If Policy has a balancer, that chooses instead, and the other connections stay where they are.
 	Endpoints                    []string
 	AccessKey, SecretKey, Region string
 	Policy                       failover.Policy
@@ -113,6 +114,7 @@ func CodeOf(err error) string {
 type Client struct {
 	config    Config
 	endpoints []*url.URL
+	hosts     []string // of the endpoints
 
 	mu     sync.Mutex
 	moves  int     // how often it has left an endpoint; selects the current one
@@ -131,7 +133,7 @@ func New(config Config) (*Client, error) {
 		if err != nil || u.Scheme != "http" && u.Scheme != "https" {
 			return nil, fmt.Errorf("S3 endpoint %q is not an http or https URL", endpoint)
 		}
-		c.endpoints = append(c.endpoints, u)
+		c.endpoints, c.hosts = append(c.endpoints, u), append(c.hosts, u.Host)
 	}
 	return c, nil
 }
@@ -152,7 +154,7 @@ func (c *Client) Do(ctx context.Context, req Request) (resp Response, err error)
 		number()
 		conn, moves, err := c.acquire(ctx)
 		if err == nil {
-			resp, err = conn.roundTrip(ctx, &req)
+			resp, err = c.roundTrip(ctx, conn, &req)
 			c.release(conn, moves)
 		}
 		if err == nil && resp.endsConnection() {
@@ -212,14 +214,25 @@ func (c *Client) acquire(ctx context.Context) (_ *conn, moves int, err error) {
 	if closed {
 		return nil, moves, net.ErrClosed
 	}
-	conn, err := dial(ctx, c.endpoints[moves%len(c.endpoints)], &c.config)
+	chosen := moves % len(c.endpoints)
+	if balancer := c.config.Policy.Balancer; balancer != nil {
+		chosen = balancer.Choose(c.hosts, moves == 0)
+	}
+	conn, err := dial(ctx, c.endpoints[chosen], &c.config)
 	return conn, moves, err
+}
+
+func (c *Client) roundTrip(ctx context.Context, conn *conn, req *Request) (Response, error) {
+	if balancer := c.config.Policy.Balancer; balancer != nil {
+		defer balancer.Track(conn.host, conn.socket)()
+	}
+	return conn.roundTrip(ctx, req)
 }
 
 func (c *Client) release(conn *conn, moves int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !conn.reusable || c.closed || moves != c.moves {
+	if !conn.reusable || c.closed || moves != c.moves && c.config.Policy.Balancer == nil {
 		conn.socket.Close()
 		return
 	}
@@ -233,7 +246,9 @@ func (c *Client) abandon(moves int) {
 	defer c.mu.Unlock()
 	if moves == c.moves {
 		c.moves++
-		c.closeIdle()
+		if c.config.Policy.Balancer == nil {
+			c.closeIdle()
+		}
 	}
 }
 

@@ -3,9 +3,9 @@
 
     test/shaped/linux.py [OPTION OF run.py...] SHOAL
 
-Give --floating and --frontend-link, and either --fault frozen-frontend, or slow front-ends and
---frontend-flag=--shed-forcibly. One emulated machine has all the mounts, so keep the links to a few MB/s.
-It checks every byte. It needs what run.py does, and test/clients/with-linux-nfs --install.
+Give --floating and --frontend-link, and either --fault frozen-frontend, or slow front-ends.
+One emulated machine has all the mounts, so keep the links to a few MB/s. It checks every byte, that each small change
+takes effect once, and that no old write lands on a newer one. It needs what run.py does, and test/clients/with-linux-nfs --install.
 """
 
 import contextlib
@@ -35,7 +35,7 @@ def in_guest(addresses: list[str]) -> None:
         options = f"addr={address},port={NFS_PORT},mountport={NFS_PORT},vers=3,proto=tcp,mountproto=tcp,nolock,nosharecache"
         subprocess.run(["busybox", "mount", "-i", "-t", "nfs", "-o", options, f"{address}:/", f"/mnt/{address}"], check=True)
     random = os.urandom(1 << 20)
-    has_ended = threading.Event()
+    has_ended, changes = threading.Event(), dict.fromkeys(addresses, 0)
 
     def piece(address: str, number: int) -> bytes:
         return f"{address} {number}".encode().ljust(32) + random[32:]
@@ -47,15 +47,25 @@ def in_guest(addresses: list[str]) -> None:
         return round(time.monotonic() - began, 1)
 
     def longest_wait(address: str) -> float:
-        longest = 0.0
-        while not has_ended.wait(0.2):
-            asked = time.monotonic()
-            os.statvfs(f"/mnt/{address}")
-            longest = max(longest, time.monotonic() - asked)
+        """Makes small changes. A mkdir that took effect twice would fail."""
+        longest, directory = 0.0, f"/mnt/{address}/{address}.small"
+        os.mkdir(directory)
+        with open(f"{directory}/last", "wb", buffering=0) as last:
+            while not has_ended.wait(0.2):
+                changes[address] += 1
+                asked = time.monotonic()
+                os.mkdir(f"{directory}/{changes[address]}")
+                longest = max(longest, time.monotonic() - asked)
+                os.pwrite(last.fileno(), b"%8d" % changes[address], 0)
+                os.fsync(last)
         return round(longest, 1)
 
     def is_right(address: str) -> bool:
-        with open(f"/mnt/{addresses[-1 - addresses.index(address)]}/{address}", "rb") as file:
+        path = f"/mnt/{addresses[-1 - addresses.index(address)]}/{address}"
+        with open(f"{path}.small/last", "rb") as last:
+            if int(last.read() or 0) != changes[address] or len(os.listdir(f"{path}.small")) != changes[address] + 1:
+                return False
+        with open(path, "rb") as file:
             return file.read() == b"".join(piece(address, number) for number in range(FILE_MIB))
 
     print("started", flush=True)
@@ -77,6 +87,8 @@ def main() -> None:
         raise SystemExit("give --floating")
     run.enter_namespaces()
     with tempfile.TemporaryDirectory(prefix="shoal-shaped.", dir=options.dir) as directory, contextlib.ExitStack() as cleanup:
+        if options.logs:
+            cleanup.callback(run.keep_logs, directory, options.logs)
         cluster, enclosures = run.start_cluster(options, directory, cleanup)
         cluster.tool("export", "add", "/", "--network", "10.0.2.0/24", "--no-root-squash", cluster.seed_flag())
         network.batch([], "ip", [f"tuntap add {TAP} mode tap", f"link set {TAP} mtu {network.MTU} master {network.BRIDGE} up"])

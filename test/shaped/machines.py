@@ -35,7 +35,7 @@ def parse_options() -> argparse.Namespace:
 
 def start_machines(names: list[str], directory: str) -> dict[str, network.Machine]:
     """Returns the machines, which can reach each other by these names."""
-    network.start_switch()
+    network.start_switch(has_bridge=False)
     machines = {name: network.Machine(number) for number, name in enumerate(names)}
     with open(f"{directory}/hosts", "w") as hosts:
         hosts.writelines(["127.0.0.1 localhost\n", *(f"{machine.address} {name}\n" for name, machine in machines.items())])

@@ -42,6 +42,9 @@ class Cluster:
         self.path, key_file = f"{directory}/cluster.json", f"{directory}/key"
         with open(os.open(key_file, os.O_WRONLY | os.O_CREAT, 0o600), "w") as key:
             key.write(secrets.token_hex(32))
+        self.token_file = f"{directory}/token"
+        with open(self.token_file, "w") as token:
+            token.write(secrets.token_hex(16))
         self.frontend_machines, self.processes, self.mounts = [], [], []
         self.more_clients = []  # machines that share the load with the client
         self.stopped = set()  # the numbers of front-ends
@@ -93,12 +96,12 @@ class Cluster:
         number = len(self.file["frontends"])
         name = f"fe{number}"
         port = FIRST_FRONTEND_PORT + (0 if floats else 3 * number)
-        s3, nfs, admin = f"{machine.address}:{port}", f"{machine.address}:{port + 1}", f"127.0.0.1:{port + 2}"
+        s3, nfs, admin = f"{machine.address}:{port}", f"{machine.address}:{port + 1}", f"{machine.address}:{port + 2}"
         self.frontend_machines.append(machine)
         doors = ["--s3", s3, "--nfs", nfs]
         if floats:
             doors = [f"--s3=:{port}", f"--nfs=:{port + 1}", "--floating-interface=eth0", "--floating-check=none"]
-        arguments = ["frontend", "--name", name, *doors, "--admin", admin, self.seed_flag(), *flags]
+        arguments = ["frontend", "--name", name, *doors, "--admin", admin, "--admin-token-file", self.token_file, self.seed_flag(), *flags]
         self.prefixes[name] = machine.address, machine.enter + pinned(cores)
         process = self.start(name, machine.enter + pinned(cores), arguments)
         self.file["frontends"].append({"name": name, "s3": f"http://{s3}", "nfs": nfs, "mount": nfs, "admin": f"http://{admin}", **process})

@@ -9,8 +9,10 @@ All that this starts is in namespaces of its own. It needs curl, ip, tc, nsenter
 
 import argparse
 import contextlib
+import glob
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -63,6 +65,7 @@ def parse_options():
     for role in "frontend", "enclosure", "load":
         option(f"--{role}-cores", help="as for taskset")
     option("--table", action="store_true", help="run bare relays too, and print where the time went on standard error")
+    option("--logs", type=os.path.abspath, help="a directory for the nodes' logs at the end")
     option("--metrics", type=os.path.abspath, help="a file for the front-ends' metrics at the end")
     options = parser.parse_args()
     if options.swing and (not options.link or options.enclosures % 6):
@@ -168,11 +171,17 @@ def strike(options, cluster, enclosures):
         enclosures[-1].limit(THROTTLED_MB_PER_S, not options.ignore_mark, tcp_port=server["addr"].split(":")[1])
 
 
+def choice_of_frontends(options: argparse.Namespace) -> list[str]:
+    if options.floating:
+        return ["--pinned"]
+    return ["--balanced"] * ("--behind-balancer" in options.frontend_flag and options.protocol != "mount")
+
+
 def train(options, cluster, enclosures, on_last_checkpoint):
     """Returns the load's result. To that it adds the epochs, and the bytes that left the client and reached the enclosures during checkpoints."""
     carried, sent, first_epoch = 0, 0, cluster.epoch()
     route = ["--protocol=posix", "--mounts=" + ",".join(cluster.mounts)] if cluster.mounts else [f"--protocol={options.protocol}"]
-    argv = [options.loader or options.shoal, "bench", "train", "--cluster", cluster.path, "--json", "--keep", *route, *["--table"] * options.table, *["--pinned"] * bool(options.floating), *options.load]
+    argv = [options.loader or options.shoal, "bench", "train", "--cluster", cluster.path, "--json", "--keep", *route, *["--table"] * options.table, *choice_of_frontends(options), *options.load]
     clients = [cluster.client, *cluster.more_clients]
     if cluster.more_clients:
         argv += [f"--clients={len(clients)}", "--run-id=shaped"]
@@ -249,6 +258,12 @@ def brief(figures: dict[str, float]) -> str:
     return ", ".join(form.format(figures[name]) for name, form in forms.items() if name in figures)
 
 
+def keep_logs(directory: str, destination: str) -> None:
+    os.makedirs(destination, exist_ok=True)
+    for log in glob.glob(f"{directory}/*.log"):
+        shutil.copy(log, destination)
+
+
 def enter_namespaces() -> None:
     if os.getpid() != 1:  # When process 1 ends, so does every node.
         user = ["--map-root-user"] if os.geteuid() else []
@@ -259,6 +274,8 @@ def main():
     options = parse_options()
     enter_namespaces()
     with tempfile.TemporaryDirectory(prefix="shoal-shaped.", dir=options.dir) as directory, contextlib.ExitStack() as cleanup:
+        if options.logs:
+            cleanup.callback(keep_logs, directory, options.logs)
         cluster, enclosures = start_cluster(options, directory, cleanup)
         start_disturbing(options, cluster, enclosures)
         fault = threading.Timer(options.fault_delay, strike, (options, cluster, enclosures))
