@@ -22,6 +22,7 @@ import (
 	"shoal/internal/floating"
 	"shoal/internal/flow"
 	"shoal/internal/frontend"
+	"shoal/internal/shed"
 )
 
 // minAdminToken is long enough to rule out guessing, which nothing else slows down.
@@ -73,7 +74,7 @@ SIGTERM answers the requests in flight first.`,
 	// clients lock, as the systemd unit does. See journal/design/locks.md.
 	f.StringVar(&o.Portmap, "portmap", "", "`address` for a portmapper, such as :111, which NFS clients need for locks")
 	// --behind-balancer lets an NLM lock be released through any front-end, and a slow front-end shed its clients
-	// by closing their connections: see journal/design/shedding.md. It is off because one machine's mounts of two addresses
+	// by closing their connections and through /healthz: see journal/design/shedding.md. It is off because one machine's mounts of two addresses
 	// may then hold the same lock, and Linux before 6.10 may skip an O_TRUNC. Turn it on only behind a balancer. See
 	// journal/bugs/mount3-nlm-owners-by-address.md and journal/bugs/user6-create-skips-truncation.md.
 	f.BoolVar(&o.BehindBalancer, "behind-balancer", false, "clients come through a balancer; give it to all front-ends or to none")
@@ -92,11 +93,10 @@ SIGTERM answers the requests in flight first.`,
 	// because it needs DNS names for the buckets. Give it every host name that S3 clients use, in either
 	// style. See journal/bugs/vhost1-virtual-host-taken-for-a-path.md.
 	f.StringSliceVar(&o.Domains, "s3-domain", nil, "serve S3 under this `domain`, and find buckets in host names under it; other names with a dot are refused")
-	// --shed-forcibly lets a slow front-end refuse S3 transfers that it has hardly begun, and hand over floating addresses. Nothing else
-	// shortens a checkpoint of a few parts for each writer, or one on floating addresses. It is off because the 503 fails a client
-	// that has no retries or cannot rewind a part, and a move hangs libnfs 4.0. Turn it on if all clients are Linux's, native
-	// mounts, or the SDKs' transfer managers with retries. See journal/design/shedding.md.
-	f.BoolVar(&o.ShedsForcibly, "shed-forcibly", false, "when far behind the others, also refuse S3 parts and downloads, and hand over floating addresses; not all clients survive that")
+	// --shed-forcibly lets a slow front-end refuse S3 transfers that it has hardly begun. Nothing else shortens a checkpoint whose
+	// writers send all their parts at once. It is off because the 503 fails a client that has no retries or cannot rewind a part.
+	// Turn it on if all S3 clients are the SDKs' transfer managers with retries. See journal/design/shedding.md.
+	f.BoolVar(&o.ShedsForcibly, "shed-forcibly", false, "when far behind the others, also refuse S3 parts and downloads; that fails clients which do not retry")
 	// --floating-interface lets an NFS mount outlive its front-end: Linux's client waited 1.65 s after a kill.
 	// It is off because it needs spare addresses, CAP_NET_ADMIN and CAP_NET_RAW. Turn it on where NFS clients
 	// mount front-ends with no balancer between. See journal/design/floating-addresses.md.
@@ -180,7 +180,8 @@ func (o *frontendFlags) run(ctx context.Context) error {
 	watching, stopWatching := context.WithCancel(context.WithoutCancel(ctx)) // A drain must be watched too.
 	defer stopWatching()
 	o.Watchdog = arrival.NewWatchdog(watching)
-	o.Fabric = tcp.New(tcp.Options{Key: key, TLS: o.fabricTLS, OnSilence: o.Watchdog.NoteSilence})
+	o.Shedder = &shed.Shedder{Ticks: shed.MachineTicks}
+	o.Fabric = tcp.New(tcp.Options{Key: key, TLS: o.fabricTLS, OnSilence: o.Watchdog.NoteSilence, OnTransfer: o.Shedder.CountTransfer})
 	if err := o.readSecrets(); err != nil {
 		return err
 	}

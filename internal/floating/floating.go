@@ -290,10 +290,14 @@ func (m *member) tend(ctx context.Context, c claim, heir cluster.SessionID, flow
 	}
 	// An heir that seems poor may be dead, and stripped by those who noticed first.
 	isWanted := heir != self && time.Since(m.ableSince) >= settleTime && (m.lively[heir] || heir != 0 && !t.lowered.IsZero())
-	if isWanted && !m.mustStay(c.addr) {
+	if !isWanted {
+		return m.hold(ctx, c, t, flows)
+	}
+	mayPart, err := m.mayPart(c.addr)
+	if mayPart {
 		return m.give(ctx, c, t, heir)
 	}
-	return m.hold(ctx, c, t, flows)
+	return cmp.Or(m.hold(ctx, c, t, flows), err)
 }
 
 // hold answers at an address, tells the network so, and records who is connected.

@@ -57,7 +57,9 @@ type station struct {
 	echoes   []netip.Addr
 	// A firewall may drop the pings that come to it, or the replies to its own.
 	dropsRequests, dropsReplies bool
-	onRaise                     func() // is called once, when it next begins to answer at an address
+	// lastMoment, if valid, is a client whose handshake ends just as an address is lowered.
+	lastMoment netip.AddrPort
+	onRaise    func() // is called once, when it next begins to answer at an address
 }
 
 func newSegment(t *testing.T, addresses int) *segment {
@@ -107,6 +109,16 @@ func (s *segment) start(n int) (stations []*station) {
 
 func (s *station) close()                            {}
 func (s *station) announce(netip.Addr, []flow) error { return nil }
+
+func (s *station) flows(addr netip.Addr) ([]flow, error) {
+	flows := s.host.flows()[addr]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lastMoment.IsValid() && s.holders[addr] != s {
+		flows = append(flows, flow{s.lastMoment, 9000})
+	}
+	return flows, nil
+}
 
 func (s *station) check() error {
 	s.mu.Lock()

@@ -1,8 +1,10 @@
 package floating
 
 import (
+	"errors"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"net/netip"
 	"slices"
 	"time"
@@ -13,8 +15,13 @@ import (
 // A front-end that is slow hands over some of its addresses: see package shed. It first says in its record as a member
 // that it declines more, or its heir would even the shares at once. The others then leave it out of their spread.
 //
-// A move resets connections. NFS clients send their calls again, but an S3 client need not. With no fault, that
-// must not happen to it. So neither a hand-over nor the evening of the shares afterwards moves an address that has one.
+// A move resets connections. Linux's NFS client sends its calls again, but an S3 client need not, and libnfs may hang.
+// With no fault that must not happen to them. So neither a hand-over nor the evening of the shares afterwards moves an
+// address, unless each of its connections is known to survive that.
+//
+// To look first and then lower the address would miss a client that connects in between. So it is lowered first, after
+// which no handshake can end. Then the kernel is asked, since it also knows the connections that have yet to be accepted,
+// and those that are closed but still sending. If it has any in doubt, the address is raised again. TCP makes up for what was dropped meanwhile.
 
 const (
 	// declineFor is how long after its last hand-over a front-end takes its share again.
@@ -25,35 +32,62 @@ const (
 
 // handOvers are under the host's lock.
 type handOvers struct {
-	askedAt    map[netip.Addr]time.Time
-	lastAt     time.Time
-	hasHeirs   bool // as of the last round
-	sparedPort uint16
+	askedAt  map[netip.Addr]time.Time
+	lastAt   time.Time
+	hasHeirs bool // as of the last round
 }
 
-// Spare names the port whose connections no hand-over may break.
-func (h *Host) Spare(port uint16) {
+// survivors returns the flows of an address whose clients would carry on if it moved, and whether it has no others.
+func (h *Host) survivors(addr netip.Addr) (flows map[flow]bool, areAll bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.handOvers.sparedPort = port
-}
-
-func (h *Host) isSpared(addr netip.Addr) bool {
-	flows := h.flows()[addr]
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return slices.ContainsFunc(flows, func(f flow) bool { return f.port == h.handOvers.sparedPort })
-}
-
-// CanHandOver reports whether this front-end answers at a floating address, and another would take it.
-func (h *Host) CanHandOver(addr netip.Addr) bool {
-	if h.isSpared(addr) {
-		return false
+	h.forgetClosed()
+	flows = map[flow]bool{}
+	for c := range h.conns {
+		local := endpoint(c.LocalAddr())
+		if local.Addr() != addr {
+			continue
+		}
+		if !c.SurvivesMove() {
+			return nil, false
+		}
+		flows[flow{endpoint(c.RemoteAddr()), local.Port()}] = true
 	}
+	return flows, true
+}
+
+// lowerIfHarmless stops answering at an address, unless that would break a connection that might not survive it.
+// Its claim must have been read after asOf.
+func (h *Host) lowerIfHarmless(addr netip.Addr, asOf time.Time) (isLowered bool, _ error) {
+	survivors, areAll := h.survivors(addr)
+	if !areAll {
+		return false, nil
+	}
+	h.lower(addr)
+	open, err := h.kernelFlows(addr)
+	if err == nil && !slices.ContainsFunc(open, func(f flow) bool { return !survivors[f] }) {
+		return true, nil
+	}
+	return false, errors.Join(err, h.raise(addr, asOf))
+}
+
+func (h *Host) kernelFlows(addr netip.Addr) ([]flow, error) {
+	h.mu.Lock()
+	n := h.network
+	h.mu.Unlock()
+	if n == nil {
+		return nil, net.ErrClosed
+	}
+	return n.flows(addr) // That may take a while, and the other addresses must be renewed meanwhile.
+}
+
+// CanHandOver reports whether this front-end answers at a floating address, its clients would survive a move, and another would take it.
+func (h *Host) CanHandOver(addr netip.Addr) bool {
+	_, allSurvive := h.survivors(addr)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	_, isRaised := h.raised[addr]
-	return isRaised && h.handOvers.hasHeirs
+	return allSurvive && isRaised && h.handOvers.hasHeirs
 }
 
 // HandOver gives an address to another front-end, if one will take it.
@@ -65,6 +99,15 @@ func (h *Host) HandOver(addr netip.Addr) {
 	}
 	h.handOvers.lastAt = time.Now()
 	h.handOvers.askedAt[addr] = h.handOvers.lastAt
+}
+
+// KeepAway puts off the return of any addresses that have been handed over, as another hand-over would.
+func (h *Host) KeepAway() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if time.Since(h.handOvers.lastAt) < declineFor {
+		h.handOvers.lastAt = time.Now()
+	}
 }
 
 func (h *Host) declines() bool {
@@ -82,10 +125,13 @@ func (h *Host) unwanted(hasHeirs bool) []netip.Addr {
 	return slices.Collect(maps.Keys(h.handOvers.askedAt))
 }
 
-// mustStay reports whether an address that this session would give away has to wait for some connections to end.
-// It need not if front-ends have come or gone since the last hand-over.
-func (m *member) mustStay(addr netip.Addr) bool {
-	return m.declineSeen.After(m.ableSince) && m.host.isSpared(addr)
+// mayPart reports whether an address that this session wants to give away may go now. If so, it may have been lowered.
+// Any may go if front-ends have come or gone since the last hand-over.
+func (m *member) mayPart(addr netip.Addr) (bool, error) {
+	if !m.declineSeen.After(m.ableSince) || !m.host.answers(addr) {
+		return true, nil
+	}
+	return m.host.lowerIfHarmless(addr, m.termBegan)
 }
 
 // plan returns who should hold each address.

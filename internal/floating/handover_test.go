@@ -75,18 +75,19 @@ func TestNoAddressIsLeftWithoutAHolderAfterAHandOver(t *testing.T) {
 	}
 }
 
-func TestNoHandOverBreaksAConnectionThatIsSpared(t *testing.T) {
+func TestNoHandOverBreaksAConnectionThatMightNotSurvive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const port = 9000
 		s := newSegment(t, 4)
 		stations := s.start(2)
 		s.after(rebalanced, 2, 2)
+		for _, addr := range stations[0].addresses() {
+			stations[0].host.Track(openConn{local: netip.AddrPortFrom(addr, 2049), survives: true})
+		}
 		stations[0].handOver(1)
 		s.after(2*time.Second, 1, 3)
 		for _, st := range stations {
-			st.host.Spare(port)
 			for _, addr := range st.addresses() {
-				st.host.Track(openConn{local: netip.AddrPortFrom(addr, port)})
+				st.host.Track(openConn{local: netip.AddrPortFrom(addr, 9000)})
 				if st.host.CanHandOver(addr) {
 					t.Errorf("%v can be handed over", addr)
 				}
@@ -98,10 +99,74 @@ func TestNoHandOverBreaksAConnectionThatIsSpared(t *testing.T) {
 	})
 }
 
+func TestAnAddressStaysForAClientThatConnectsAsItGoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSegment(t, 4)
+		giver := s.start(2)[0]
+		s.after(rebalanced, 2, 2)
+		connect := func(client netip.AddrPort) {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			giver.lastMoment = client
+		}
+		connect(netip.MustParseAddrPort("10.0.0.21:5000"))
+		giver.handOver(1)
+		if raises := s.after(2*time.Second, 2, 2); raises == 0 {
+			t.Error("no hand-over was tried")
+		}
+		connect(netip.AddrPort{})
+		s.after(2*time.Second, 1, 3)
+	})
+}
+
+func TestAddressesStayAwayForAsLongAsTheyAreKeptAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSegment(t, 4)
+		stations := s.start(2)
+		s.after(rebalanced, 2, 2)
+		stations[0].handOver(1)
+		for range 3 {
+			s.after(declineFor-time.Second, 1, 3)
+			stations[0].host.KeepAway()
+		}
+		s.after(declineFor+rebalanced, 2, 2)
+		if stations[0].host.KeepAway(); stations[0].host.declines() {
+			t.Error("one that has all its addresses declines more")
+		}
+	})
+}
+
+func TestTheKernelTellsOfAConnectionThatHasYetToBeAccepted(t *testing.T) {
+	for _, listenAt := range []string{"127.0.0.1:0", ":0"} {
+		l, err := net.Listen("tcp", listenAt)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer l.Close()
+		server := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), endpoint(l.Addr()).Port())
+		client, err := net.Dial("tcp", server.String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer client.Close()
+		want := flow{endpoint(client.LocalAddr()), server.Port()}
+		flows, err := new(port).flows(server.Addr())
+		if err != nil || !slices.Contains(flows, want) {
+			t.Errorf("%v is not among the %d connections: %v", want, len(flows), err)
+		}
+		if slices.ContainsFunc(flows, func(f flow) bool { return f.client.Port() == 0 }) {
+			t.Error("a listener is taken for a connection")
+		}
+	}
+}
+
 type openConn struct {
 	Conn
-	local netip.AddrPort
+	local    netip.AddrPort
+	survives bool
 }
+
+func (c openConn) SurvivesMove() bool { return c.survives }
 
 func (c openConn) LocalAddr() net.Addr  { return net.TCPAddrFromAddrPort(c.local) }
 func (c openConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IP{10, 0, 0, 20}, Port: 5000} }

@@ -22,6 +22,8 @@ type network interface {
 	// raise makes the machine answer at an address, for lifetime from now.
 	raise(netip.Addr) error
 	lower(netip.Addr) error
+	// flows returns the connections to an address that a move would break, whether or not this process has them.
+	flows(netip.Addr) ([]flow, error)
 	// announce draws an address's traffic here, and prompts the clients of some
 	// flows to find out whether their connections still exist.
 	announce(netip.Addr, []flow) error
@@ -45,6 +47,8 @@ type Conn interface {
 	net.Conn
 	syscall.Conn
 	SetLinger(seconds int) error
+	// SurvivesMove reports whether its client is known to carry on after a reset at any moment.
+	SurvivesMove() bool
 }
 
 // A Host is what outlives a front-end's sessions: the addresses at which its

@@ -22,7 +22,7 @@ func TestAHostWithoutASessionForgetsClosedConnections(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		h.Track(turnedAway.(Conn))
+		h.Track(floatingConn{turnedAway.(*net.TCPConn)})
 		turnedAway.Close()
 		c.Close()
 	}

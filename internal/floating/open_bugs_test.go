@@ -13,6 +13,8 @@ import (
 // A floatingConn is a connection over loopback that seems to have come to the first floating address.
 type floatingConn struct{ *net.TCPConn }
 
+func (floatingConn) SurvivesMove() bool { return true }
+
 func (floatingConn) LocalAddr() net.Addr {
 	return net.TCPAddrFromAddrPort(netip.AddrPortFrom(address(0), 2049))
 }

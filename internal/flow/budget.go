@@ -439,6 +439,18 @@ func (h *Holder) isInTheWay() bool {
 type Transfer struct {
 	waiting atomic.Bool
 	ticks   atomic.Int32
+	moved   int // the mover's own: bytes since the last progress
+}
+
+// MinProgress is how much of a transfer must move every two seconds, if it is to keep memory that others are waiting for.
+const MinProgress = 256 << 10
+
+// Advance is told of bytes that have moved, while the wait may go on.
+func (t *Transfer) Advance(bytes int) {
+	if t.moved += bytes; t.moved >= MinProgress {
+		t.moved = 0
+		t.ticks.Store(0)
+	}
 }
 
 // Begin says that the holder is about to wait for its client.

@@ -166,7 +166,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 	}
 	n, err := c.Conn.Read(p)
 	c.shareWindow(n)
-	c.Shed.Count(n)
+	c.Shed.CountReceived(n)
 	c.meter.bytes.Add(int64(n))
 	if c.meter.phase.Load() != notInHeader {
 		c.meter.lines.Add(int64(bytes.Count(p[:n], []byte("\n"))))

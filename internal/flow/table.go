@@ -125,6 +125,8 @@ type Conn struct {
 	lastUsed atomic.Int64 // by a client with rights, counted from epoch; 0 for a stranger
 	extra    atomic.Int64 // unpaid memory besides strangerCost
 
+	survivesMove atomic.Bool
+
 	// These are guarded by table.mu.
 	closed bool
 	cancel context.CancelFunc
@@ -175,6 +177,12 @@ func (c *Conn) Trust() {
 		}
 	})
 }
+
+// SetSurvivesMove says whether the client is known to carry on if its address moves, even in the middle of a reply.
+func (c *Conn) SetSurvivesMove(survives bool) { c.survivesMove.Store(survives) }
+
+// SurvivesMove is false until SetSurvivesMove has said otherwise.
+func (c *Conn) SurvivesMove() bool { return c.survivesMove.Load() }
 
 // hold sets how much unpaid memory c holds, besides that of any connection.
 func (c *Conn) hold(bytes int64) {

@@ -70,10 +70,7 @@ func (r *request) mightSkipTruncation(spec *fs.Spec) bool {
 	return !isNewer
 }
 
-// seemsToBeLinux reports whether the client seems to be Linux, whose credentials have no stamp.
-func (r *request) seemsToBeLinux() bool {
-	return r.Credential.Stamp == 0 && len(r.Credential.Machine) > 0
-}
+func (r *request) seemsToBeLinux() bool { return seemsToBeLinux(&r.Credential) }
 
 // warnOfExisting judges a CREATE that has found a file with bytes or a protected one, and has left it as it was.
 func (r *request) warnOfExisting(dir fs.Ino, name string) error {

@@ -51,7 +51,6 @@ type mountTag uint64
 // each connection: that bears the user's credential, where Linux's bears none. Shoal's own clients
 // start their xids at random, and choose where to send a file's appends by its handle.
 func (s *Server) newMountTag(c *rpc.Call) mountTag {
-	const stampOfShoal = 0x5348434C // "SHCL", unless it is stampResends
 	stamp := c.Credential.Stamp
 	isLinuxOrShoal := stamp == 0 || stamp == stampOfShoal || stamp == stampResends
 	isLibnfs := string(c.Credential.Machine) == "libnfs" || (c.PingedAsUser && !isLinuxOrShoal)

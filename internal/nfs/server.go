@@ -128,12 +128,9 @@ func NewServer(o Options) *Server {
 	)
 	s.rpc.UseClock(o.DB.Now)
 	s.rpc.TrustBalancers(o.Balancers)
-	s.rpc.ShedIf(mayBeClosed, o.BehindBalancer)
+	s.rpc.Shed(rpc.Shedding{MayClose: mayBeClosed, SurvivesMove: survivesMove, IsBehindBalancer: o.BehindBalancer})
 	return s
 }
-
-// mayBeClosed is false for a client whose writes may be unstable, since it would have to send those again.
-func mayBeClosed(c *rpc.Credential) bool { return c.Stamp != stampResends }
 
 // ServeConn serves a connection until it fails or ctx ends, and closes it. Unless
 // it came from a flow.Table, its requests are not known to have been held up.

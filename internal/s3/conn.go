@@ -18,12 +18,8 @@ import (
 // maxSilence bounds how long a client may leave a body, either way, at a standstill.
 const maxSilence = time.Minute
 
-// minProgress is how much of a body must move every two seconds, if its request
-// is to keep memory that others are waiting for.
-const minProgress = 256 << 10
-
 // documentTime is how long an XML body's bytes count as progress. It holds far more memory than
-// it has bytes, and with padded chunks it could keep above minProgress for hours.
+// it has bytes, and with padded chunks it could keep above flow.MinProgress for hours.
 const documentTime = 3 * time.Second
 
 // A wire carries the two bodies of an exchange. It counts their bytes, limits
@@ -150,7 +146,7 @@ func (w *wire) Write(p []byte) (int, error) {
 	w.shed.ClientHasMoved()
 	w.timer.Start()
 	w.sent += int64(n)
-	w.shed.Count(n)
+	w.shed.CountSent(n)
 	w.transfer.advance(n)
 	w.counting().Progress(w.sent, w.received)
 	if err != nil {
@@ -159,8 +155,10 @@ func (w *wire) Write(p []byte) (int, error) {
 	return n, nil
 }
 
-// isProgress reports whether n more bytes take a body past a multiple of minProgress.
-func isProgress(before int64, n int) bool { return before%minProgress+int64(n) >= minProgress }
+// isProgress reports whether n more bytes take a body past a multiple of flow.MinProgress.
+func isProgress(before int64, n int) bool {
+	return before%flow.MinProgress+int64(n) >= flow.MinProgress
+}
 
 // hangUp makes any Read or Write fail. It may be called from any goroutine.
 func (w *wire) hangUp(error) {

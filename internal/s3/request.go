@@ -179,7 +179,7 @@ func (r *request) respond(status int) error {
 		// Its next request would look as old as the fault, and one that is pipelined may be.
 		r.set("Connection", "close")
 	}
-	if r.shed.IsLeaving() {
+	if r.isToClose() {
 		r.set("Connection", "close")
 	}
 	r.out.WriteHeader(status)

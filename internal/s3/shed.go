@@ -140,6 +140,14 @@ func (r *request) endTransfer(err error) error {
 	return errShed
 }
 
+// isToClose reports whether the connection is shed once this request has been answered.
+func (r *request) isToClose() bool {
+	if r.shed.IsUnwelcome() && r.canGoElsewhere() {
+		r.shed.Dismiss()
+	}
+	return r.shed.IsLeaving()
+}
+
 // canGoElsewhere is false for a client that has named this very front-end.
 func (r *request) canGoElsewhere() bool {
 	isInDomain := func(suffix string) bool { return strings.HasSuffix("."+r.hostName(), suffix) }

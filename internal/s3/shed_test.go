@@ -143,3 +143,27 @@ func TestSheddingRefusesADownloadOnlyIfAllowedAndNeverRedirectsIt(t *testing.T) 
 		})
 	}
 }
+
+func TestAFrontendThatStandsAsideEndsAConnectionAfterASmallRequest(t *testing.T) {
+	r := newRig(t)
+	r.put("key", "small")
+	closes := func(conn net.Conn, headers ...string) bool {
+		conn.SetDeadline(time.Now().Add(time.Minute))
+		r.request(r.b, "GET", "/bucket/key", "", headers...).Write(conn)
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if got := replyOf(response, err); got.body != "small" {
+			t.Fatalf("it got %s", got.outcome)
+		}
+		return response.Close
+	}
+	direct, named := r.dial(r.b), r.dial(r.b)
+	closes(direct)
+	closes(named) // Both have now been accepted.
+	shedtest.StandAside(t, &r.b.shedder)
+	for !closes(named, "Host: "+domain) {
+		time.Sleep(100 * time.Millisecond)
+	}
+	if closes(direct) {
+		t.Error("a client that has named this very front-end was let go")
+	}
+}

@@ -26,6 +26,8 @@ type Addresses interface {
 	CanHandOver(netip.Addr) bool
 	// HandOver begins its move.
 	HandOver(netip.Addr)
+	// KeepAway puts off the return of those that have been handed over.
+	KeepAway()
 }
 
 // tiedByAddress returns the busy connections of each address, or nil for one that has any that a move would harm. It needs s.mu.

@@ -7,21 +7,21 @@ import (
 	"time"
 )
 
-// A front-end whose connections are slow need not be the cause. It is if it is short of processor time, or if it
-// moves nearly as much as it has ever lately done. Otherwise it has shown that it can do more, and is given the benefit of the doubt:
+// A front-end whose connections are slow need not be the cause. It is if it moves nearly as much as it has ever lately done.
+// Otherwise it has shown that it can do more, and is given the benefit of the doubt:
 //
-//   - While most fellows are idle there is nothing to compare with. Its last clients may well wait for enclosures, or be slow themselves.
 //   - Connections of a few hosts do not count while they wait for their clients to send or take bytes.
+//   - While most fellows are idle there is nothing to compare with. Its last clients may well wait for enclosures,
+//     so it keeps them, unless it is short of processor time.
 //
-// It would be simpler never to count such a wait. But behind a slow link of its own, that is all that a front-end sees.
+// It would be simpler never to count a wait for a client. But behind a slow link of its own, that is all that a front-end sees.
 const (
 	// A front-end is flat out at flatOutShare of its peak rate, which fades over peakMemory.
 	flatOutShare = 0.7
 	peakMemory   = 30 * time.Second
-	// It is starved if its last latenessLooks looks or so have begun starvedLateness late on average.
-	starvedLateness = 10 * time.Millisecond
-	latenessLooks   = 8
-	// clientLooks is the same for whom a connection waits for.
+	// It is starved if starvedShare of the processor time that it wants is withheld.
+	starvedShare = 0.4
+	// Whom a connection waits for is averaged over clientLooks looks.
 	clientLooks = 4
 	// If more than fewHosts seem slow at once, the fault is more likely in the link that they share.
 	fewHosts = 3
@@ -29,8 +29,8 @@ const (
 
 // A blame has the signs of whose fault a load is.
 type blame struct {
-	isAtItsLimit bool
-	excused      float64 // of the busy connections
+	isFlatOut bool
+	excused   float64 // of the busy connections
 }
 
 // countBusy also looks at whom each connection waits for.
@@ -50,16 +50,12 @@ func (s *Shedder) countBusy() (busy, excused float64) {
 	return float64(len(s.busy)), excused
 }
 
-func (s *Shedder) isAtItsLimit(rate float64) bool {
-	return rate >= flatOutShare*s.peakRate || s.lateness > starvedLateness
-}
-
 // judge holds only the front-end's own part of the load against it. Its fellows' loads count in full, so it errs towards keeping its clients.
 func (own datedLoad) judge(fellows []Report) verdict {
-	if own.isAtItsLimit {
+	if own.isFlatOut {
 		return judge(own.Load, fellows)
 	}
-	if v := judge(Load{Busy: own.Busy - own.excused, Rate: own.Rate}, fellows); v.usual.isFull() {
+	if v := judge(Load{Busy: own.Busy - own.excused, Rate: own.Rate}, fellows); v.usual.isFull() || own.Withheld >= starvedShare {
 		return v
 	}
 	return verdict{}

@@ -85,10 +85,17 @@ func (c *Conn) End() {
 	}
 }
 
-// Count is told of the bytes that move, in either direction.
-func (c *Conn) Count(bytes int) {
+// CountReceived is told of the bytes that come from the client.
+func (c *Conn) CountReceived(bytes int) {
 	if c != nil {
-		c.shedder.moved.Add(int64(bytes))
+		c.shedder.received.count.Add(int64(bytes))
+	}
+}
+
+// CountSent is told of those that go to it.
+func (c *Conn) CountSent(bytes int) {
+	if c != nil {
+		c.shedder.sent.count.Add(int64(bytes))
 	}
 }
 
@@ -112,9 +119,8 @@ func (c *Conn) leavesBy(way Way) bool { return c.exit != nil && c.exit.Way() == 
 
 // leave needs the shedder's lock.
 func (c *Conn) leave() {
-	c.isLeaving.Store(true)
+	c.Dismiss()
 	c.exit.Leave()
-	shedTotal.Inc()
 }
 
 // IsLeaving reports whether the connection has been asked to leave.

@@ -8,10 +8,11 @@
 // One that is behind asks connections to leave, and their protocols say how. See journal/design/shedding.md.
 //
 // A slow client, or a slow enclosure, would be as slow anywhere. So the wait must be the front-end's own: see blame.go.
+// A front-end that is short of processor time does not wait for a load to show that: see aside.go.
 //
 // Nothing but speed depends on this package. Three more rules bound the harm of a wrong verdict:
 //
-//   - A front-end must be behind for some time, and both now and when its fellows' reports were made.
+//   - A front-end must be behind for some time (see evidence.go), and both now and when its fellows' reports were made.
 //   - It sheds no more than a few times its busy connections in a minute.
 //   - It leaves alone a host whose connections come straight back.
 package shed
@@ -19,6 +20,7 @@ package shed
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"math"
 	"net/netip"
 	"slices"
@@ -30,18 +32,10 @@ import (
 const (
 	// lookInterval is out of step with the 100 ms over which a cgroup rations the processor.
 	lookInterval = 83 * time.Millisecond
-	// rateMemory is the time over which a rate is averaged.
-	rateMemory = 500 * time.Millisecond
 	// oldestReport is the age at which a report no longer speaks for its front-end.
 	oldestReport = 2 * time.Second
-	// A front-end sheds once it has been behind for behindFor, and a usual connection has moved behindBytes meanwhile.
-	// The rates of transfers that have hardly begun, or that all wait for the enclosures, differ only by chance.
-	behindFor   = 300 * time.Millisecond
-	behindBytes = 512 << 10
-	// It then waits for settleTime, so that the loads show what that has done.
+	// settleTime follows each shedding, so that the loads show what that has done.
 	settleTime = 500 * time.Millisecond
-	// A weak one sheds every busy connection for weakFor. Its share would be small, and whoever stayed would end last.
-	weakFor = 10 * time.Second
 
 	// It may shed turnover times the most connections that have lately been busy.
 	// Both counts fade over turnoverMemory.
@@ -53,20 +47,23 @@ const (
 type Shedder struct {
 	// Addresses, if not nil, must be set before Run is called.
 	Addresses Addresses
+	// Ticks, likewise, reads the machine's counts of processor time.
+	Ticks func() Ticks
 
-	moved atomic.Int64 // bytes, since the last look
+	asideSince     atomic.Pointer[time.Time] // or nil
+	received, sent meter
 
 	mu    sync.Mutex
 	busy  map[*Conn]struct{}
 	hosts hosts
 
 	// These are Run's own.
+	evidence
 	past              []datedLoad // the oldest first
 	dueAt             time.Time   // before which it does not shed again
-	wellAt, weakUntil time.Time   // wellAt is when it was last not behind
 	mostBusy, wasShed float64
 	peakRate          float64
-	lateness          time.Duration            // of its looks, on average
+	processor         processor
 	parting           map[netip.Addr]time.Time // since when each address is to go
 }
 
@@ -86,8 +83,8 @@ type Fellows interface {
 
 // Run sheds connections whenever the front-end is behind, until ctx ends. Only one Run may be under way.
 func (s *Shedder) Run(ctx context.Context, fellows Fellows) {
-	s.moved.Store(0)
-	s.wellAt = time.Now()
+	s.evidence = evidence{wellAt: time.Now()}
+	defer s.setAside(nil)
 	s.parting = map[netip.Addr]time.Time{}
 	s.past = []datedLoad{{at: time.Now()}}
 	for ticks := time.Tick(lookInterval); ; {
@@ -95,7 +92,7 @@ func (s *Shedder) Run(ctx context.Context, fellows Fellows) {
 		case <-ctx.Done():
 			return
 		case due := <-ticks:
-			s.lateness += (min(time.Since(due), lookInterval) - s.lateness) / latenessLooks
+			s.processor.noteLook(time.Since(due))
 			s.look(fellows)
 		}
 	}
@@ -103,27 +100,20 @@ func (s *Shedder) Run(ctx context.Context, fellows Fellows) {
 
 func (s *Shedder) look(fellows Fellows) {
 	own := s.measure()
+	var reports []Report
+	if own.isFull() || own.Withheld > 1-backAbove || own.IsAside {
+		reports = slices.DeleteFunc(fellows.Reports(), func(r Report) bool { return r.Age > oldestReport })
+	}
+	s.chooseSide(own.Load, reports)
 	fellows.Tell(own.Load)
 	if len(s.parting) > 0 {
 		s.part()
 	}
 	var v verdict
 	if own.isFull() {
-		v = s.judgeNowAndThen(own, fellows.Reports())
+		v = s.judgeNowAndThen(own, reports)
 	}
-	if v.surplus == 0 {
-		s.wellAt = own.at
-	}
-	behind := own.at.Sub(s.wellAt)
-	if behind < behindFor || behind.Seconds() < behindBytes*v.usual.pace() {
-		v = verdict{}
-	}
-	if v.isWeak {
-		s.weakUntil = own.at.Add(weakFor)
-	}
-	if own.at.Before(s.weakUntil) {
-		v.surplus = own.Busy
-	}
+	v = s.confirm(own, v)
 	surplusGauge.Set(v.surplus)
 	if v.surplus == 0 || own.at.Before(s.dueAt) {
 		return
@@ -131,10 +121,15 @@ func (s *Shedder) look(fellows Fellows) {
 	s.dueAt = own.at.Add(settleTime)
 	limit := int(turnover*s.mostBusy - s.wasShed)
 	count := s.shed(int(v.surplus), limit)
-	if count == 0 && v.isSlow && s.Addresses != nil {
+	if count == 0 && s.Addresses != nil && s.isWorthMovingAddresses(v) {
 		count = s.chooseAddresses(own.Load, v, limit)
 	}
 	s.wasShed += float64(count)
+	if count > 0 {
+		slog.Info("shedding clients, since this front-end is far behind the others", "connections", count,
+			"busy", own.Busy, "awaiting_clients", math.Round(own.excused), "bytes_per_s", int64(own.Rate), "peak_bytes_per_s", int64(s.peakRate),
+			"usual_busy", v.usual.Busy, "usual_bytes_per_s", int64(v.usual.Rate), "withheld_percent", math.Round(100*own.Withheld), "weak", s.isWeak(own))
+	}
 }
 
 // measure adds the present load to the past ones.
@@ -142,22 +137,24 @@ func (s *Shedder) measure() datedLoad {
 	busy, excused := s.countBusy()
 	last, now := s.past[len(s.past)-1], time.Now()
 	elapsed := max(now.Sub(last.at), time.Millisecond)
-	fade := func(memory time.Duration) float64 { return math.Exp(-float64(elapsed) / float64(memory)) }
-	rate := float64(s.moved.Swap(0)) / elapsed.Seconds()
-	own := datedLoad{Load: Load{Busy: busy, Rate: rate + (last.Rate-rate)*fade(rateMemory)}, at: now}
-	s.peakRate = max(s.peakRate*fade(peakMemory), own.Rate)
-	own.blame = blame{s.isAtItsLimit(own.Rate), excused}
+	own := datedLoad{Load: Load{Busy: busy, Rate: max(s.received.read(elapsed), s.sent.read(elapsed))}, at: now}
+	if s.Ticks != nil {
+		s.processor.noteTicks(s.Ticks(), elapsed)
+	}
+	own.Withheld, own.IsAside = s.processor.withheld(), s.IsAside()
+	s.peakRate = max(s.peakRate*fade(elapsed, peakMemory), own.Rate)
+	own.blame = blame{isFlatOut: own.Rate >= flatOutShare*s.peakRate, excused: excused}
 
 	s.past = slices.DeleteFunc(append(s.past, own), func(l datedLoad) bool { return now.Sub(l.at) > oldestReport })
-	s.mostBusy = max(s.mostBusy*fade(turnoverMemory), busy)
-	s.wasShed *= fade(turnoverMemory)
+	s.mostBusy = max(s.mostBusy*fade(elapsed, turnoverMemory), busy)
+	s.wasShed *= fade(elapsed, turnoverMemory)
 	return own
 }
 
 // judgeNowAndThen also judges the load that this front-end had when most reports were made.
 // Otherwise each one would find its fellows idle at the start of a checkpoint.
 func (s *Shedder) judgeNowAndThen(own datedLoad, reports []Report) verdict {
-	reports = slices.DeleteFunc(reports, func(r Report) bool { return r.Age > oldestReport })
+	reports = slices.DeleteFunc(reports, func(r Report) bool { return r.IsAside })
 	if len(reports) == 0 {
 		return verdict{}
 	}

@@ -48,6 +48,8 @@ type node struct {
 	*world
 	speed             float64
 	told, sent, heard datedLoad
+	stolen            float64 // the share of its processor time
+	ticks             Ticks
 }
 
 type writer struct {
@@ -84,7 +86,7 @@ func inWorld(t *testing.T, test func(*testing.T, *world)) {
 
 func (w *world) addNode(ctx context.Context) {
 	n := &node{world: w, speed: fullSpeed}
-	n.Addresses = n
+	n.Addresses, n.Ticks = n, n.readTicks
 	phase := time.Duration(w.dice.Int64N(int64(beatInterval)))
 	w.mu.Lock()
 	w.nodes = append(w.nodes, n)
@@ -102,6 +104,16 @@ func (w *world) addNode(ctx context.Context) {
 			w.mu.Unlock()
 		}
 	}()
+}
+
+// readTicks is that of a machine which always wants four processors.
+func (n *node) readTicks() Ticks {
+	const wanted = 4 * float64(lookInterval) / float64(10*time.Millisecond)
+	n.world.mu.Lock()
+	defer n.world.mu.Unlock()
+	n.ticks.Used += int64(wanted * (1 - n.stolen))
+	n.ticks.Stolen += int64(wanted * n.stolen)
+	return n.ticks
 }
 
 func (n *node) Tell(l Load) {
@@ -126,6 +138,8 @@ func (n *node) CanHandOver(addr netip.Addr) bool {
 	defer n.world.mu.Unlock()
 	return n.addresses[addr] == n
 }
+
+func (n *node) KeepAway() {}
 
 // HandOver picks the heir with the fewest addresses among those at full speed, and stops the clients for a second.
 func (n *node) HandOver(addr netip.Addr) {
@@ -205,7 +219,7 @@ func (w *world) advance() int {
 			if writer.ownSpeed > 0 {
 				bytes = min(bytes, writer.ownSpeed*step.Seconds())
 			}
-			writer.conn.Count(int(bytes))
+			writer.conn.CountReceived(int(bytes))
 			writer.left -= bytes
 		}
 		if writer.left <= 0 {

@@ -21,7 +21,10 @@ const (
 // A Load is what a front-end tells its fellows.
 type Load struct {
 	Busy float64 // connections that have a large transfer under way
-	Rate float64 // bytes a second, to and from all clients
+	Rate float64 // bytes a second that it receives or sends, whichever is more
+	// Withheld is the share that it does not get of the processor time that it wants.
+	Withheld float64
+	IsAside  bool // see aside.go
 }
 
 // A Report is a fellow's latest Load.

@@ -292,6 +292,9 @@ func (ln *lane) receive(conn io.Reader) error {
 		}
 		ln.outstanding.Add(-1)
 		ln.load.end(&c)
+		if onTransfer := ln.path.link.onTransfer; onTransfer != nil && c.bulkBytes > 0 {
+			onTransfer(c.bulkBytes, ln.kind == bulkWriteLane)
+		}
 		if ln.kind == bulkReadLane {
 			ln.noteLongRead(c)
 		} else if c.share != nil {

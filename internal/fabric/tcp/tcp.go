@@ -30,22 +30,26 @@ type Options struct {
 	// OnSilence, if not nil, is called when a connection with Ops outstanding has been silent
 	// for 40 ms or more: at each tick while that lasts, and before the Op that ends it is done.
 	OnSilence func(length time.Duration)
+	// OnTransfer, if not nil, is told the size of each read or write of Bulk that has been answered.
+	OnTransfer func(bytes int, isWrite bool)
 }
 
 // New returns a fabric that reaches enclosures over TCP.
 func New(opts Options) fabric.Fabric {
-	return network{wire.NewCredentials(opts.Key, opts.TLS), opts.OnSilence}
+	return network{wire.NewCredentials(opts.Key, opts.TLS), opts.OnSilence, opts.OnTransfer}
 }
 
 type network struct {
 	credentials *wire.Credentials
 	onSilence   func(time.Duration)
+	onTransfer  func(int, bool)
 }
 
 func (n network) Dial(servers []string) fabric.Link {
 	l := &link{
 		credentials: n.credentials,
 		onSilence:   n.onSilence,
+		onTransfer:  n.onTransfer,
 		window:      newWindow(),
 		readWindow:  newReadWindow(),
 		servers:     servers,
@@ -85,6 +89,7 @@ func (c call) finish(err error) {
 type link struct {
 	credentials *wire.Credentials
 	onSilence   func(time.Duration) // or nil
+	onTransfer  func(int, bool)     // likewise
 	window      *window
 	readWindow  *window
 	servers     []string

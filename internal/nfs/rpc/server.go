@@ -28,14 +28,13 @@ const drainLimit = 10 * time.Second
 
 // A Server serves some programs on any number of connections.
 type Server struct {
-	programs         []Program
-	logger           *slog.Logger
-	budget           *flow.Budget
-	workers          workers
-	now              func() time.Time // the cluster's clock, or nil
-	balancers        []netip.Prefix
-	mayClose         func(*Credential) bool // see ShedIf
-	isBehindBalancer bool
+	programs  []Program
+	logger    *slog.Logger
+	budget    *flow.Budget
+	workers   workers
+	now       func() time.Time // the cluster's clock, or nil
+	balancers []netip.Prefix
+	shedding  *Shedding // or nil
 
 	mu       sync.Mutex
 	conns    map[*conn]struct{}

@@ -277,6 +277,44 @@ func TestStalledClientsDoNotStarveOthers(t *testing.T) {
 	}
 }
 
+// A slowConn moves 16 KiB in each 80 ms, so a call takes it five seconds.
+type slowConn struct{ net.Conn }
+
+const slowPiece, slowPause = 16 << 10, 80 * time.Millisecond
+
+func (c slowConn) Read(p []byte) (int, error) {
+	time.Sleep(slowPause)
+	return c.Conn.Read(p[:min(len(p), slowPiece)])
+}
+
+func (c slowConn) send(message []byte) {
+	for piece := range slices.Chunk(message, slowPiece) {
+		time.Sleep(slowPause)
+		c.Write(piece)
+	}
+}
+
+func TestAClientThatIsOnlySlowIsNotTakenForStalled(t *testing.T) {
+	for name, call := range map[string][]byte{
+		"reading": record(message(1, procFetch, MaxPayload)),
+		"writing": record(append(message(1, procFetch, 0), make([]byte, MaxPayload)...)),
+	} {
+		inBubble(t, smallBudget, func(t *testing.T, f *fixture) {
+			var clients sync.WaitGroup
+			for range 4 {
+				slow := slowConn{f.connect().Conn}
+				clients.Go(func() {
+					slow.send(call)
+					if (client{slow, bufio.NewReaderSize(slow, slowPiece)}).receive() == nil {
+						t.Errorf("one that was %s was dropped", name)
+					}
+				})
+			}
+			clients.Wait()
+		})
+	}
+}
+
 func TestStrangersGetNothingFromTheBudget(t *testing.T) {
 	inBubble(t, smallBudget, func(t *testing.T, f *fixture) {
 		f.refusing.Store(true)

@@ -28,21 +28,40 @@ const (
 
 var errSkipped = errors.New("the call is left for another front-end")
 
-// ShedIf lets a connection be closed to shed it, if all its calls' credentials satisfy mayClose.
-// It must be called before any connection is served.
-func (s *Server) ShedIf(mayClose func(*Credential) bool, isBehindBalancer bool) {
-	s.mayClose, s.isBehindBalancer = mayClose, isBehindBalancer
+// Shedding says what a server's clients can bear. Each test must hold for all the credentials of a connection.
+type Shedding struct {
+	// MayClose lets the connection be closed between replies.
+	MayClose func(*Credential) bool
+	// SurvivesMove lets it be reset at any moment.
+	SurvivesMove func(*Credential) bool
+	// IsBehindBalancer says that its client's next connection may reach another front-end.
+	IsBehindBalancer bool
 }
+
+// Shed lets connections be shed. It must be called before any is served.
+func (s *Server) Shed(how Shedding) { s.shedding = &how }
 
 // noteCaller is shown the head of each call.
 func (c *conn) noteCaller(h *Header, credential *Credential) {
+	how := c.server.shedding
+	if how == nil {
+		return
+	}
 	isMount := credential.Mount != 0 || h.verifierFlavour == verifierDates
-	c.mustStay = c.mustStay || isMount || c.server.mayClose == nil || !c.server.mayClose(credential)
+	c.mustStay = c.mustStay || isMount || !how.MayClose(credential)
+	if h.flavour != authNone && c.listed != nil {
+		c.isFragile = c.isFragile || !how.SurvivesMove(credential)
+		c.listed.SetSurvivesMove(!c.isFragile)
+	}
+	if how.IsBehindBalancer && !c.mustStay && c.shed.IsUnwelcome() {
+		c.shed.Dismiss()
+		closingExit{c}.Leave()
+	}
 }
 
 // beginTransfer is for each large call.
 func (c *conn) beginTransfer() {
-	if c.mustStay {
+	if c.mustStay || c.server.shedding == nil {
 		c.shed.Begin(nil)
 	} else {
 		c.shed.Begin(closingExit{c})
@@ -54,7 +73,7 @@ type closingExit struct{ *conn }
 func (e closingExit) Cost() int64 { return int64(e.running.Load()) * MaxPayload }
 
 func (e closingExit) Way() shed.Way {
-	if e.server.isBehindBalancer {
+	if e.server.shedding.IsBehindBalancer {
 		return shed.Reconnects
 	}
 	return shed.WithAddress
@@ -137,7 +156,7 @@ func (c *conn) drops(s *slot) bool { return s.share == flow.LargeReplies && c.is
 // With no balancer, a close would only bring the client back with new calls. The move of its address ends the connection.
 func (c *conn) closeAheadOfReads() {
 	c.owed.Wait()
-	if !c.server.isBehindBalancer {
+	if !c.server.shedding.IsBehindBalancer {
 		pace.Sleep(c.ctx, moveLimit)
 	}
 	c.writing.Lock() // A large reply may have begun before the connection was shed.

@@ -13,6 +13,11 @@ import (
 	"shoal/internal/shed/shedtest"
 )
 
+func always(*Credential) bool { return true }
+func never(*Credential) bool  { return false }
+
+var anyClient = Shedding{MayClose: always, SurvivesMove: always, IsBehindBalancer: true}
+
 func listenToShed(t *testing.T, shedder *shed.Shedder) net.Listener {
 	tcp, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
@@ -48,8 +53,8 @@ func largeCall(xid uint32) []byte {
 
 func TestAConnectionThatIsShedAnswersWhatItHasTakenAndSmallCallsMeanwhile(t *testing.T) {
 	f, staying := newFixture(t, 4*smallBudget), newFixture(t, 4*smallBudget)
-	f.ShedIf(func(*Credential) bool { return true }, true)
-	staying.ShedIf(func(*Credential) bool { return false }, true)
+	f.Shed(anyClient)
+	staying.Shed(Shedding{MayClose: never, SurvivesMove: never, IsBehindBalancer: true})
 	var shedder shed.Shedder
 	c, conn := startLargeCalls(t, f, &shedder)
 	_, stayingConn := startLargeCalls(t, staying, &shedder)
@@ -82,7 +87,7 @@ func TestAConnectionThatIsShedAnswersWhatItHasTakenAndSmallCallsMeanwhile(t *tes
 
 func TestAConnectionThatIsShedWaitsForNoLargeRead(t *testing.T) {
 	f := newFixture(t, 4*smallBudget)
-	f.ShedIf(func(*Credential) bool { return true }, true)
+	f.Shed(anyClient)
 	var shedder shed.Shedder
 	l := listenToShed(t, &shedder)
 	c := dial(t, l)
@@ -105,7 +110,7 @@ func TestAConnectionThatIsShedWaitsForNoLargeRead(t *testing.T) {
 
 func TestAConnectionThatIsShedTakesOnlySoManyCallsInVain(t *testing.T) {
 	f := newFixture(t, 4*smallBudget)
-	f.ShedIf(func(*Credential) bool { return true }, true)
+	f.Shed(anyClient)
 	var shedder shed.Shedder
 	c, _ := startLargeCalls(t, f, &shedder)
 	shedtest.ShedAll(t, &shedder)
@@ -122,7 +127,7 @@ func TestAConnectionThatIsShedTakesOnlySoManyCallsInVain(t *testing.T) {
 
 func TestANativeMountIsNeverShed(t *testing.T) {
 	f := newFixture(t, 4*smallBudget)
-	f.ShedIf(func(*Credential) bool { return true }, true)
+	f.Shed(anyClient)
 	var shedder shed.Shedder
 	l := listenToShed(t, &shedder)
 	mount := dial(t, l)
@@ -142,4 +147,69 @@ func TestANativeMountIsNeverShed(t *testing.T) {
 		t.Error("it was")
 	}
 	close(f.gate)
+}
+
+// callFrom returns a small call whose credential has a stamp.
+func callFrom(stamp uint32) []byte {
+	const name = 'h' << 24
+	return record(words(1, typeCall, rpcVersion, testProgram, testVersion, procFetch, AuthSys, 24, stamp, 1, name, 0, 0, 0, authNone, 0, 0))
+}
+
+func TestAConnectionSurvivesAMoveOnlyIfAllItsCallersAreKnownTo(t *testing.T) {
+	robust, fragile, nobody := callFrom(0), callFrom(1234), record(echo(1, nil))
+	for name, c := range map[string]struct {
+		calls    [][]byte
+		survives bool
+	}{
+		"a robust client":           {[][]byte{nobody, robust, nobody}, true},
+		"one that has not said":     {[][]byte{nobody}, false},
+		"another client":            {[][]byte{fragile}, false},
+		"a proxy for one of either": {[][]byte{fragile, robust}, false},
+	} {
+		f := newFixture(t, smallBudget)
+		f.Shed(Shedding{MayClose: always, SurvivesMove: func(c *Credential) bool { return c.Stamp == 0 }})
+		l := listenToShed(t, nil)
+		client := dial(t, l)
+		client.SetDeadline(time.Now().Add(time.Minute))
+		conn, _ := l.Accept()
+		go f.ServeConn(f.ctx, conn)
+		for _, call := range c.calls {
+			client.Write(call)
+			client.receive()
+		}
+		if got := conn.(*flow.Conn).SurvivesMove(); got != c.survives {
+			t.Errorf("%s survives: %v", name, got)
+		}
+	}
+}
+
+func TestAFrontendThatStandsAsideLetsGoOfSmallCallersOnlyBehindABalancer(t *testing.T) {
+	var shedder shed.Shedder
+	connect := func(how Shedding) (client, *fixture) {
+		f := newFixture(t, smallBudget)
+		f.Shed(how)
+		l := listenToShed(t, &shedder)
+		c := dial(t, l)
+		c.SetDeadline(time.Now().Add(time.Minute))
+		conn, _ := l.Accept()
+		go f.ServeConn(f.ctx, conn)
+		return c, f
+	}
+	direct, _ := connect(Shedding{MayClose: always, SurvivesMove: always})
+	balanced, f := connect(anyClient)
+	shedtest.StandAside(t, &shedder)
+	isAnswered := func(c client) bool {
+		c.Write(record(echo(1, nil)))
+		return c.receive() != nil
+	}
+	var answers int
+	for ; isAnswered(balanced); answers++ {
+		time.Sleep(100 * time.Millisecond)
+	}
+	if _, err := balanced.in.ReadByte(); err != io.EOF || int(f.served.Load()) != answers {
+		t.Errorf("%d calls were served and %d answered, and then came %v", f.served.Load(), answers, err)
+	}
+	if !isAnswered(direct) {
+		t.Error("a client with nowhere else to go was let go")
+	}
 }
