@@ -48,7 +48,7 @@ spec:
             - {name: s3, containerPort: 9000}
             - {name: admin, containerPort: 9002}
           # /healthz also fails while the enclosures are away, or the pod is far
-          # shorter of CPU than the others. A restart would cure neither, so it decides readiness alone.
+          # slower than the others. A restart would cure neither, so it decides readiness alone.
           readinessProbe:
             httpGet: {path: /healthz, port: admin}
             periodSeconds: 1

@@ -32,8 +32,8 @@ type Options struct {
 	// Token guards all but /healthz and /metrics, and there the projects. Without one, only clients on
 	// this machine, of a listener that is bound to loopback, are let in.
 	Token string
-	// IsAside, if not nil, reports whether a balancer should send no new clients, although the front-end serves.
-	IsAside func() bool
+	// WantsNoClients, if not nil, reports whether a balancer should send no new clients, although the front-end serves.
+	WantsNoClients func() bool
 }
 
 const (
@@ -53,11 +53,11 @@ var ErrDraining = errors.New("stopping")
 // the profiler. It outlives sessions.
 type Console struct {
 	*http.ServeMux
-	token   string
-	isAside func() bool // or nil
-	service atomic.Pointer[service]
-	history history
-	top     topCache
+	token          string
+	wantsNoClients func() bool // or nil
+	service        atomic.Pointer[service]
+	history        history
+	top            topCache
 
 	monitoring sync.Mutex // guards monitor
 	monitor    Monitor
@@ -77,7 +77,7 @@ type datedStatus struct {
 
 // NewConsole returns the console of a front-end that has yet to join.
 func NewConsole(o Options) *Console {
-	c := &Console{ServeMux: http.NewServeMux(), token: o.Token, isAside: o.IsAside}
+	c := &Console{ServeMux: http.NewServeMux(), token: o.Token, wantsNoClients: o.WantsNoClients}
 	c.OutOfService(errors.New("joining the cluster"))
 	c.monitor = Monitor{Fabric: o.Fabric, Seeds: o.Seeds, Layers: func(context.Context) (Layers, error) {
 		s := c.service.Load()
@@ -149,8 +149,8 @@ func (c *Console) status() Status {
 func (c *Console) healthz(w http.ResponseWriter, _ *http.Request) {
 	s := c.service.Load()
 	switch err := s.serving(); {
-	case err == nil && c.isAside != nil && c.isAside():
-		http.Error(w, "this front-end gets far less processor time than the others, and would rather have no new clients", http.StatusNotFound)
+	case err == nil && c.wantsNoClients != nil && c.wantsNoClients():
+		http.Error(w, "this front-end is far slower than the others, and would rather have no new clients", http.StatusNotFound)
 	case err == nil, s.reason == nil && s.Session.Stalled():
 		io.WriteString(w, "ok\n")
 	case errors.Is(err, ErrDraining):

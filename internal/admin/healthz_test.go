@@ -29,11 +29,11 @@ func TestADrainingFrontendAsksTheBalancerToCutNobody(t *testing.T) {
 	}
 }
 
-func TestAFrontendThatStandsAsideAsksForNoNewClients(t *testing.T) {
+func TestASlowFrontendAsksForNoNewClients(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		session, _ := clustertest.New(t, clustertest.Options{}).Join(t)
-		for isAside, want := range map[bool]int{false: http.StatusOK, true: http.StatusNotFound} {
-			console := NewConsole(Options{IsAside: func() bool { return isAside }})
+		for isSlow, want := range map[bool]int{false: http.StatusOK, true: http.StatusNotFound} {
+			console := NewConsole(Options{WantsNoClients: func() bool { return isSlow }})
 			console.service.Store(&service{Layers: Layers{Session: session}})
 			if code := health(console); code != want {
 				t.Errorf("/healthz says %d, want %d", code, want)

@@ -81,7 +81,7 @@ func (s *Shedder) setAside(since *time.Time) {
 	}
 }
 
-// IsAside reports whether new clients should go to other front-ends.
+// IsAside reports whether the front-end stands aside.
 func (s *Shedder) IsAside() bool { return s.asideSince.Load() != nil }
 
 // IsUnwelcome reports whether the connection should end, because the front-end stands aside. Its protocol asks at each

@@ -50,12 +50,14 @@ func (s *Shedder) countBusy() (busy, excused float64) {
 	return float64(len(s.busy)), excused
 }
 
+func (l Load) isStarved() bool { return l.Withheld >= starvedShare }
+
 // judge holds only the front-end's own part of the load against it. Its fellows' loads count in full, so it errs towards keeping its clients.
 func (own datedLoad) judge(fellows []Report) verdict {
 	if own.isFlatOut {
 		return judge(own.Load, fellows)
 	}
-	if v := judge(Load{Busy: own.Busy - own.excused, Rate: own.Rate}, fellows); v.usual.isFull() || own.Withheld >= starvedShare {
+	if v := judge(Load{Busy: own.Busy - own.excused, Rate: own.Rate}, fellows); v.usual.isFull() || own.isStarved() {
 		return v
 	}
 	return verdict{}

@@ -10,9 +10,9 @@ const (
 	behindBytes = 512 << 10
 	// The front-end's clients must also have lost worthMoving against the usual ones, which is about what a move costs.
 	worthMoving = time.Second
-	// A weak one need only have been behind for weakAfter.
-	weakAfter = 300 * time.Millisecond
-	// It then sheds every busy connection for weakFor, unless it recovers. Its share would be small, and whoever stayed would end last.
+	// One that is weak or starved need only have been behind for leastBehind, since that is no matter of chance.
+	leastBehind = 300 * time.Millisecond
+	// A weak one then sheds every busy connection for weakFor, unless it recovers. Its share would be small, and whoever stayed would end last.
 	weakFor = 10 * time.Second
 )
 
@@ -35,7 +35,9 @@ func (e *evidence) confirm(own datedLoad, v verdict) verdict {
 	e.lookedAt = own.at
 
 	behind := own.at.Sub(e.wellAt)
-	isSure := e.lost >= worthMoving || v.isWeak && behind >= weakAfter
+	// A starved one that still moves as much as its busy fellows is merely crowded.
+	lacksProcessor := own.isStarved() && (!v.usual.isFull() || behindBy*own.Rate <= v.usual.Rate)
+	isSure := e.lost >= worthMoving || (v.isWeak || lacksProcessor) && behind >= leastBehind
 	if !isSure || behind.Seconds() < behindBytes*v.usual.pace() {
 		v = verdict{}
 	}

@@ -51,6 +51,7 @@ type Shedder struct {
 	Ticks func() Ticks
 
 	asideSince     atomic.Pointer[time.Time] // or nil
+	shedsAll       atomic.Bool               // while it is weak
 	received, sent meter
 
 	mu    sync.Mutex
@@ -85,6 +86,7 @@ type Fellows interface {
 func (s *Shedder) Run(ctx context.Context, fellows Fellows) {
 	s.evidence = evidence{wellAt: time.Now()}
 	defer s.setAside(nil)
+	defer s.shedsAll.Store(false)
 	s.parting = map[netip.Addr]time.Time{}
 	s.past = []datedLoad{{at: time.Now()}}
 	for ticks := time.Tick(lookInterval); ; {
@@ -114,6 +116,7 @@ func (s *Shedder) look(fellows Fellows) {
 		v = s.judgeNowAndThen(own, reports)
 	}
 	v = s.confirm(own, v)
+	s.shedsAll.Store(s.isWeak(own))
 	surplusGauge.Set(v.surplus)
 	if v.surplus == 0 || own.at.Before(s.dueAt) {
 		return
@@ -131,6 +134,9 @@ func (s *Shedder) look(fellows Fellows) {
 			"usual_busy", v.usual.Busy, "usual_bytes_per_s", int64(v.usual.Rate), "withheld_percent", math.Round(100*own.Withheld), "weak", s.isWeak(own))
 	}
 }
+
+// WantsNoClients reports whether new ones would only be sent away again.
+func (s *Shedder) WantsNoClients() bool { return s.IsAside() || s.shedsAll.Load() }
 
 // measure adds the present load to the past ones.
 func (s *Shedder) measure() datedLoad {

@@ -293,6 +293,9 @@ func TestAFrontendShedsWithinTwoSecondsOfSlowing(t *testing.T) {
 		if w.moves < 3*writersEach/2 {
 			t.Errorf("only %d writers have moved", w.moves)
 		}
+		if !w.nodes[0].WantsNoClients() || w.nodes[3].WantsNoClients() {
+			t.Error("want only the slow ones to keep new clients away")
+		}
 	})
 }
 
