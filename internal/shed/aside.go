@@ -21,6 +21,8 @@ const (
 	// Otherwise two that are alike would take turns, and each turn would move all their clients.
 	asideHandicap = 0.6
 
+	// It lets nobody go for noticeTime. By then its balancer knows, and so do any fellows that had the same idea at once.
+	noticeTime = 1500 * time.Millisecond
 	// A connection is let go once it is settleAge old, since Linux would wait that long before it made another.
 	// One that comes over settleAge after the front-end has stood aside evidently has nowhere else to go, and stays.
 	settleAge = 3 * time.Second
@@ -91,7 +93,10 @@ func (c *Conn) IsUnwelcome() bool {
 		return false
 	}
 	since := c.shedder.asideSince.Load()
-	return since != nil && time.Since(c.opened) >= settleAge && c.opened.Sub(*since) <= settleAge
+	if since == nil || time.Since(*since) < noticeTime {
+		return false
+	}
+	return time.Since(c.opened) >= settleAge && c.opened.Sub(*since) <= settleAge
 }
 
 // Dismiss makes IsLeaving true.

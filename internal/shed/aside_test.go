@@ -66,6 +66,10 @@ func TestAFrontendThatStandsAsideLetsGoOnlyOfThoseWithSomewhereToGo(t *testing.T
 		w.steal(0.8, 0)
 		w.wantAside(t, 2*time.Second, 0)
 		unlucky := open()
+		if old.IsUnwelcome() {
+			t.Error("a connection was let go before the balancer can have known")
+		}
+		time.Sleep(noticeTime)
 		if !old.IsUnwelcome() || unlucky.IsUnwelcome() {
 			t.Error("want the old connection to go, and the new one to stay for now")
 		}
