@@ -31,6 +31,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [shedding](shedding.md) | Moving clients off a front-end that is far behind, by loads in the heartbeats |
 | [whose-wait](whose-wait.md) | Telling a slow front-end from slow clients, and two ways of shedding that were defaults for a while |
 | [least-backlog](least-backlog.md) | How a mount chooses the front-end of each transfer, and withdraws those that are stuck |
+| [standing-aside](standing-aside.md) | A starved front-end keeps clients away beforehand; why equal ones shed; a safe hand-over of addresses |
 | [shedding-on-trial](shedding-on-trial.md) | Which real clients shedding broke, and which it did not |
 | [spare-width](spare-width.md) | Space against the bytes that are rewritten when one of few enclosures is lost |
 | [columns](columns.md) | Each stripe skips the enclosures that have a backlog; its rules of safety; stand-ins, which lost |

@@ -2,7 +2,7 @@
 
 *2027-01-10. In force, with the forcible part off.* A front-end that is far behind its fellows sends clients to them. `internal/shed` has the verdict, and each protocol's `shed.go` its way out.
 [Another tester's trial](shedding-on-trial.md) decided what is on by default.
-Since then [mounts choose for themselves](least-backlog.md), and [the verdict and the ways out have changed](whose-wait.md).
+Since then [mounts choose for themselves](least-backlog.md), and [the verdict and the ways out have changed](whose-wait.md), [twice](standing-aside.md).
 
 ## The problem
 

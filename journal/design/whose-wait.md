@@ -2,7 +2,7 @@
 
 *2027-01-10. In force, but for two defaults.* A front-end [sheds](shedding.md) only for a wait of its own. Shedding holds up no small call.
 
-**The 307 has been removed, and floating addresses need `--shed-forcibly` again:** see [the second trial](shedding-on-trial.md#the-second-trial). The figures of real clients below are from before that.
+**The 307 has been removed,** after [the second trial](shedding-on-trial.md#the-second-trial). Floating addresses [have since been made safe](standing-aside.md#handing-over-an-address). The figures of real clients below are from before that.
 
 ## The problem
 
