@@ -25,7 +25,7 @@ const (
 	lostBytes = 1 << 20
 
 	// evenedOut bounds a stall, against what the sum of the front-ends allows. With no shedding it is over 3.
-	// The order of maps picks who is shed, and the worst of 450 checkpoints was 1.25.
+	// The order of maps picks who is shed, and the worst of 390 checkpoints was 1.30.
 	evenedOut = 1.4
 )
 
