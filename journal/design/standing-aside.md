@@ -82,6 +82,9 @@ The first turn of each also paid for the machine's fresh memory and a busy host.
 
 So behind a balancer the stall is as it was, within the noise, with far fewer moves. **This rig cannot show what standing aside gains,** since its links are the limit, and not the processors.
 
+[On 128 machines](../runs/the-tail-at-the-whole-size.md#with-the-cures), with other work of the same day, saves took 1.2 to 1.4 times the limit over NFS and S3, and no front-end set the tail. Two rounds over NFS sent 1,070 requests again.
+Those machines were steadier, and no older build ran on them, so the gain of standing aside by itself is not known.
+
 The rest are single runs on four cores of a busy machine.
 
 | | Stall, s | Against |
