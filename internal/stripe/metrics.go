@@ -15,7 +15,7 @@ var (
 	detourBytes  = counter("detour_bytes_total", "Bytes that reads have fetched beyond their own, in order to leave out the slowest enclosures.")
 
 	overflowWrites    = counter("overflow_writes_total", "Small writes that found the buffer full, and went straight to flash.")
-	stragglingStripes = counter("stragglers_total", "Stripes that waited for slow links long after the quick ones had stored them.")
+	stragglingStripes = counter("stragglers_total", "Stripes that took over twice as long as their median strip.")
 	stripeRetries     = counter("retried_stripes_total", "Stripes that were written again, to another segment.")
 	claimConflicts    = counter("claim_conflicts_total", "Claims that had to start again, because their arena had changed.")
 	claimWaits        = counter("claim_waits_total", "Writes that found no segment open, and had to wait for a claim.")
@@ -26,12 +26,13 @@ var (
 	overdueStripes    = counter("overdue_stripes_total", "Stripes that were written again, without the enclosures that they had waited for.")
 	damagedReads      = counter("damaged_reads_total", "Reads of data that is damaged beyond repair.")
 
-	upkeepBytes   = counters("upkeep_bytes_total", "Bytes that upkeep has moved, rewritten or verified.", "task")
-	flushedBytes  = upkeepBytes.WithLabelValues("flush")
-	cleanedBytes  = upkeepBytes.WithLabelValues("clean")
-	rebuiltBytes  = upkeepBytes.WithLabelValues("rebuild")
-	scrubbedBytes = upkeepBytes.WithLabelValues("scrub")
-	freedSegments = counter("freed_segments_total", "Segments whose zones were given back.")
+	upkeepBytes    = counters("upkeep_bytes_total", "Bytes that upkeep has moved, rewritten or verified.", "task")
+	flushedBytes   = upkeepBytes.WithLabelValues("flush")
+	cleanedBytes   = upkeepBytes.WithLabelValues("clean")
+	restackedBytes = upkeepBytes.WithLabelValues("restack")
+	rebuiltBytes   = upkeepBytes.WithLabelValues("rebuild")
+	scrubbedBytes  = upkeepBytes.WithLabelValues("scrub")
+	freedSegments  = counter("freed_segments_total", "Segments whose zones were given back.")
 
 	laggingDrives = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "shoal_stripe_lagging_drives", Help: "Drives that this front-end steers round, because they are slow.",
