@@ -30,7 +30,7 @@ func TestAListingThatGoesOnHidesNoNewFile(t *testing.T) {
 	s.runPython(`
 def list_more(): assert libc.getdents64(listing, ctypes.create_string_buffer(8192), 8192) > 0
 os.mkdir(there)
-for i in range(80): os.mknod(f"{there}/f{i:03}") # The kernel takes that many in two parts.
+for i in range(300): os.mknod(f"{there}/f{i:03}") # The kernel takes that many in two parts.
 first, *_, last = ["/" + name for name in os.listdir(there)]
 listing = os.open(here, os.O_RDONLY)
 list_more()
@@ -63,6 +63,33 @@ func TestNothingIsChangedThroughTheCachedNameOfARenamedDirectory(t *testing.T) {
 		}
 	}
 	s.wantContent(s.there+"/results0/sub/out", []byte("second\n"))
+}
+
+// A cd by a cached name would make no request.
+func TestAShellThatEntersADirectoryByItsOldNameChangesNothingInIt(t *testing.T) {
+	s, _ := newDistantScene(t)
+	for _, option := range []string{"dir-cache", "cache"} {
+		here, name := mounttest.Start(t, s.binary, s.source(), "--"+option, "1h").Dir, "/"+option
+		s.mkdirs(here, name)
+		s.write(here+name+"/out", []byte("first"))
+		s.check(unix.Rename(s.there+name, s.there+name+".kept"))
+		s.mkdirs(s.there, name)
+		s.check(exec.Command("sh", "-c", `cd "$0" && echo second >out`, here+name).Run())
+		s.wantContent(s.there+name+".kept/out", []byte("first"))
+		s.wantContent(s.there+name+"/out", []byte("second\n"))
+	}
+}
+
+func TestAMountThatCachesDirectoriesChangesNothingAfterARemount(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.mkdirs(s.there, "/dir")
+	s.write(s.there+"/dir/file", nil)
+	here := mounttest.Start(t, s.binary, s.source(), "-o", "ro,dir-cache=1h").Dir
+	s.check(unix.Mount("", here, "", unix.MS_REMOUNT, ""))
+	s.wantError(unix.Unlink(here+"/dir/file"), unix.EROFS)
+	s.wantError(unix.Rename(here+"/dir/file", here+"/moved"), unix.EROFS)
+	s.wantError(unix.Mkdir(here+"/dir/new", 0o755), unix.EROFS)
+	s.wantError(unix.Setxattr(here+"/dir/file", "user.x", nil, 0), unix.EROFS)
 }
 
 func TestAJobGoesOnInItsCachedDirectoryAfterThatIsRenamed(t *testing.T) {
@@ -174,15 +201,15 @@ func TestNothingIsChangedThroughALinkInARenamedCachedDirectory(t *testing.T) {
 	s.check(unix.Unlinkat(inKept, "out/result", 0))
 }
 
-func TestNothingIsChangedThroughACachedPathThatCannotBeChecked(t *testing.T) {
+func TestNothingIsListedThroughACachedPathThatCannotBeChecked(t *testing.T) {
 	s, network := newDistantScene(t)
-	s.here = mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/", "--dir-cache", "1h").Dir
-	s.mkdirs(s.here, "/results")
-	s.write(s.here+"/results/out", []byte("first"))
+	s.mkdirs(s.there, "/results")
+	s.here = mounttest.Start(t, s.binary, "nfs://"+network.listener.Addr().String()+"/", "-o", "ro,dir-cache=1h").Dir
+	s.names(s.here + "/results")
 	s.check(unix.Rename(s.there+"/results", s.there+"/kept"))
 	network.failsViews.Store(true)
-	s.wantError(unix.Unlink(s.here+"/results/out"), unix.EIO)
-	s.wantContent(s.there+"/kept/out", []byte("first"))
+	_, err := os.ReadDir(s.here + "/results")
+	s.wantError(err, unix.EIO)
 }
 
 func TestACallerThatTheMountCannotSeeChangesNothingThroughAnOldName(t *testing.T) {
