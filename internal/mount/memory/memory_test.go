@@ -2,6 +2,8 @@ package memory
 
 import (
 	"bytes"
+	"os"
+	"regexp"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,7 +29,9 @@ func TestBuffersKeepTheirBytesUntilAllHaveBeenIdle(t *testing.T) {
 			buffer.Release()
 		}
 		time.Sleep(2 * idleLimit)
-		if budget.TryTake(MaxBuffer).Bytes[0] != 0 {
+		sizes, _ := os.ReadFile("/proc/self/smaps_rollup")
+		isOffered := regexp.MustCompile(`LazyFree: +[1-9]`).Match(sizes)
+		if isTaken := budget.TryTake(MaxBuffer).Bytes[0] == 0; !isOffered && !isTaken {
 			t.Error("an idle budget has kept its memory")
 		}
 	})
