@@ -162,7 +162,33 @@ func TestUpdatesGoOnWhileEnclosuresDieOneAfterAnother(t *testing.T) {
 	})
 }
 
-func TestAfterThreeEnclosuresFallSilentTogetherAGroupWaitsForOne(t *testing.T) {
+// silenceThree freezes two enclosures and that of a member, and returns them once the map knows.
+func (s *scene) silenceThree() (silent []int) {
+	silent = append(s.bystanders()[:2], s.members[0].enclosure)
+	for _, e := range silent {
+		s.Enclosure(e).Freeze()
+	}
+	s.awaitMap((*cluster.Map).LacksFence)
+	return silent
+}
+
+func TestAfterThreeEnclosuresFallSilentTogetherAGroupGoesOnOnceEverySessionKnows(t *testing.T) {
+	t.Parallel()
+	playOnMany(t, func(s *scene) {
+		join(s.World).host.Kill() // It must not be waited for, since it was evicted before the outage.
+		time.Sleep(20 * time.Second)
+		s.silenceThree()
+		ctx, cancel := context.WithTimeout(s.Context(), 3*time.Second)
+		defer cancel()
+		_, err := s.a.Update(ctx, s.addr, appending(1))
+		s.Must(err)
+		s.expect(s.b, 1)
+		s.expect(join(s.World), 1)
+	})
+}
+
+// The front-end that is cut off might reach those three. It is evicted meanwhile, and cannot know that either.
+func TestAfterThreeEnclosuresAndAFrontEndFallSilentTogetherAGroupWaitsForOne(t *testing.T) {
 	t.Parallel()
 	comesBack := func(s *scene, e int) { s.Enclosure(e).Thaw() }
 	isDeclaredLost := func(s *scene, e int) {
@@ -172,12 +198,9 @@ func TestAfterThreeEnclosuresFallSilentTogetherAGroupWaitsForOne(t *testing.T) {
 	}
 	for _, relieve := range []func(*scene, int){comesBack, isDeclaredLost} {
 		playOnMany(t, func(s *scene) {
-			silent := append(s.bystanders()[:2], s.members[0].enclosure)
-			for _, e := range silent {
-				s.Enclosure(e).Freeze()
-			}
-			s.awaitMap((*cluster.Map).LacksFence)
-			ctx, cancel := context.WithTimeout(s.Context(), 5*time.Second)
+			join(s.World).host.Cut()
+			silent := s.silenceThree()
+			ctx, cancel := context.WithTimeout(s.Context(), 20*time.Second)
 			defer cancel()
 			if _, err := s.a.Update(ctx, s.addr, appending(1)); err == nil {
 				s.Fatal("an update was acked, which a lookup on those three would miss")

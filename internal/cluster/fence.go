@@ -8,13 +8,18 @@ package cluster
 //
 // The earlier maps are then fenced. An enclosure is closed to them once each of its drives has been raised, has
 // restarted, or is lost or removed. One with a silent drive stays open, until the map records that the last epoch in which
-// that drive was Up has been fenced. So enclosures may fail one after another for ever. But if three fall silent
-// at once, the groups that they were in wait until all but two are back, or have been declared lost.
+// that drive was Up has been fenced. So enclosures may fail one after another for ever.
+//
+// If three fall silent at once, they could confirm an earlier map. But that matters only to a session which still has one. So the
+// earlier maps are also fenced once every session that could have them says, in its heartbeat, that it has moved on. A lookup that it began
+// before then may still end, and comes before every change in the new configuration. If one of those sessions has fallen silent too,
+// or has left, the groups wait until all but two of the enclosures are back, or have been declared lost.
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -29,10 +34,11 @@ import (
 // rollCallSize is how many enclosures a lookup hears from: one more than may be away.
 const rollCallSize = Copies
 
-// fenceInterval is how often the first session looks for a silent drive whose maps are not yet recorded as fenced.
+// fenceInterval is how often the first session looks for a silent drive whose maps are not yet recorded as fenced,
+// and every session for one that has left since its last fence.
 const fenceInterval = 5 * time.Second
 
-var errUnfenced = fmt.Errorf("%d enclosures or more have fallen silent together; bring all but two back, or else give them up with shoal declare-lost", rollCallSize)
+var errUnfenced = fmt.Errorf("%d enclosures or more have fallen silent together, and not every front-end has learnt of it; bring all but two back, or else give them up with shoal declare-lost", rollCallSize)
 
 type fence struct {
 	// passed is the latest map whose predecessors the session knows to be fenced, or nil.
@@ -53,7 +59,7 @@ func (s *Session) Fence(m *Map, id GroupID) error {
 // fenceBefore returns nil once the maps before m are fenced.
 func (s *Session) fenceBefore(m *Map) error {
 	// An observer answers no client, and must be able to look at a cluster that has lost much.
-	if m.Has(OneCopy) && m.Fenced < m.Epoch && !s.observer() {
+	if m.Has(OneCopy) && m.Fenced < m.Epoch && !s.observer() && !s.haveAllReached(m) {
 		defer delay.Drives.Begin(1).End()
 		_, err, _ := s.fence.raising.Do(strconv.FormatUint(m.Epoch, 10), func() (any, error) { return nil, s.closeEnclosures(m) })
 		if err != nil {
@@ -66,7 +72,26 @@ func (s *Session) fenceBefore(m *Map) error {
 	return nil
 }
 
-// LacksFence reports whether so many enclosures are open that no group can be used which has changed since they fell silent.
+// haveAllReached reports whether no session can begin a lookup under a map before m any more.
+func (s *Session) haveAllReached(m *Map) bool {
+	passed := s.fence.passed.Load()
+	if passed == nil || m.hasLostSessionsSince(passed) {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !slices.ContainsFunc(m.Sessions, func(x SessionInfo) bool {
+		peer := s.roster.find(x.ID)
+		return peer == nil || uint64(peer.last.epoch) < m.Epoch
+	})
+}
+
+// hasLostSessionsSince reports whether a session that was in an earlier map, or has joined since, is not in m. It may still run.
+func (m *Map) hasLostSessionsSince(earlier *Map) bool {
+	return earlier.Epoch < m.Epoch && len(m.Sessions) != len(earlier.Sessions)+int(m.NextSession-earlier.NextSession)
+}
+
+// LacksFence reports whether so many enclosures are open that only the sessions' word can fence the maps in which they were up.
 func (m *Map) LacksFence() bool {
 	return m.Has(OneCopy) && len(m.silentSince(m.Fenced)) >= rollCallSize
 }
@@ -133,6 +158,9 @@ func (s *Session) fencedEpoch() uint64 {
 func (s *Session) keepFencing() {
 	for pace.Sleep(s.life, fenceInterval) == nil {
 		m := s.Map()
+		if passed := s.fence.passed.Load(); m.Has(OneCopy) && passed != nil && m.hasLostSessionsSince(passed) {
+			_ = s.fenceBefore(m) // That session could never give its word. The next turn tries again.
+		}
 		isDue := m.Has(OneCopy) && len(m.silentSince(m.Fenced)) > 0
 		if !isDue || s.rank() > 0 || s.isolated() != nil || s.fenceBefore(m) != nil {
 			continue

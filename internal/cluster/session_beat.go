@@ -24,7 +24,7 @@ const (
 //	0     4         5         6         8         12      16     24            56           120       121        122       123     124    320    324     440
 //	| crc | version | serving | lengths | session | count | time | unreachable | dead paths | edition | suspects | suspect | flags | note | load | space |
 //
-// The flags are 1 for starved, 2 for strained, and 4 if there is a load.
+// The flags are 1 for starved, 2 for strained, and 4 if there is a load. With 8, the load's place has the session's epoch instead.
 type beat struct {
 	tick
 	time    time.Time
@@ -34,6 +34,8 @@ type beat struct {
 	isStrained      bool // apart from slowness, since it changes too often to be news
 	note, spaceNote []byte
 	load            *Load // or nil
+	// epoch is 0, or that of the session's map while that lacks a fence: see fence.go. One every second would last over a century.
+	epoch uint32
 }
 
 // A tick is the part of a beat that every session reads in every round. It is
@@ -106,9 +108,11 @@ func (b beat) encode() []byte {
 	data[120] = b.edition
 	data[121] = byte(bit(b.suspected.isHeld))
 	data[122] = byte(b.suspected.enclosure)
-	data[123] = byte(bit(b.isStarved) | bit(b.isStrained)<<1 | bit(b.load != nil)<<2)
+	data[123] = byte(bit(b.isStarved) | bit(b.isStrained)<<1 | bit(b.load != nil && b.epoch == 0)<<2 | bit(b.epoch != 0)<<3)
 	copy(data[noteOffset:], b.note)
-	if b.load != nil {
+	if b.epoch != 0 {
+		le.PutUint32(data[loadOffset:], b.epoch)
+	} else if b.load != nil {
 		b.load.put(data[loadOffset:])
 	}
 	copy(data[spaceNoteOffset:], b.spaceNote)
@@ -124,7 +128,12 @@ func decodeBeat(data []byte) (beat, bool) {
 	if data[123]&4 != 0 {
 		load = new(loadIn(data[loadOffset:]))
 	}
+	var epoch uint32
+	if data[123]&8 != 0 {
+		epoch = le.Uint32(data[loadOffset:])
+	}
 	return beat{
+		epoch:      epoch,
 		tick:       tick{SessionID(le.Uint32(data[8:])), le.Uint32(data[12:]), data[120]},
 		time:       time.Unix(0, int64(le.Uint64(data[16:]))),
 		serving:    data[5] == 1,
