@@ -3,7 +3,7 @@ package cluster
 // An inquiry asks one member of each of some groups, and the other members only if that one is late or cannot tell.
 //
 // One member's word counts only if the map is still in force: see fence.go. So a roll call must also hear from
-// rollCallSize enclosures, through Ops that were sent after the inquiry began. Any inquiry's Ops will do. A
+// rollCallSize enclosures, through Ops that were sent after the inquiry began. Any inquiry's Ops will do, and so will those of Do. A
 // busy session therefore sends nothing for it, and an idle one adds reads of no bytes, to sentinels.
 // No clock is trusted: times only decide whom to ask, and when. See journal/design/one-copy-lookups.md.
 
@@ -12,6 +12,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,7 +24,7 @@ import (
 
 const (
 	// If busyInquiries are waiting for the roll call, and did not all begin at once, more are likely to follow.
-	// An inquiry then waits for a share of a round trip before it calls sentinels of its own.
+	// The same goes for busyInquiries calls of Do. An inquiry then waits for a share of a round trip before it calls sentinels of its own.
 	busyInquiries = 4
 	graceShare    = 2
 	// An inquiry is late after lateTrips round trips, and lateMargin more.
@@ -57,6 +58,10 @@ type asker struct {
 	mu      sync.Mutex
 	tickets uint64 // the last that an inquiry has got
 	speeds  speeds
+	// relying counts the inquiries whose reliesOnOthers is set.
+	relying atomic.Int32
+	// doing counts the calls of Do that are under way in Fast.
+	doing atomic.Int32
 }
 
 // A rollCall belongs to one map. What changes in it is under the asker's lock.
@@ -219,7 +224,9 @@ func (in *inquiry) begin() (trip time.Duration) {
 	in.rollCall.waiting = append(in.rollCall.waiting, in)
 	trip = a.speeds.typical()
 	waiting := in.rollCall.waiting
-	in.reliesOnOthers = len(waiting) >= busyInquiries && now-waiting[0].began >= trip/graceShare
+	areManyWaiting := len(waiting) >= busyInquiries && now-waiting[0].began >= trip/graceShare
+	in.reliesOnOthers = areManyWaiting || a.doing.Load() >= busyInquiries
+	a.relying.Add(int32(bit(in.reliesOnOthers)))
 	for i, q := range in.asks {
 		firsts[i] = in.chooseFirst(q, chosen, now)
 		chosen.add(in.enclosureOf(q.Members()[firsts[i]].Drive))
@@ -239,6 +246,7 @@ func (in *inquiry) begin() (trip time.Duration) {
 }
 
 func (in *inquiry) end() {
+	in.asker.relying.Add(-int32(bit(in.reliesOnOthers)))
 	in.asker.mu.Lock()
 	defer in.asker.mu.Unlock()
 	if r := in.rollCall; !r.heard.covers(in.ticket) {
@@ -340,6 +348,36 @@ func (in *inquiry) call(ops []Op, ended event) {
 	}
 }
 
+// enlist has those of the Ops count towards the roll call that it lacks. It returns a bit for each, whose OnEnd must be cleared afterwards.
+func (s *Session) enlist(m *Map, ops []Op) (enlisted uint) {
+	a, current := &s.asker, s.current.Load()
+	r := current.rollCall
+	if a.relying.Load() == 0 || r == nil || current.Epoch != m.Epoch {
+		return 0
+	}
+	now := s.clock.uptime()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	ticket := a.tickets
+	for i := 0; i < min(len(ops), MaxMembers) && !r.called.covers(ticket); i++ {
+		op, drive := &ops[i], &m.Drives[ops[i].Drive]
+		e := drive.Enclosure
+		if op.Space != fabric.Fast || op.OnEnd != nil || drive.State != Up || drive.Draining || a.speeds.lateness(e, now) > 0 {
+			continue
+		}
+		r.called.enter(e, ticket)
+		enlisted |= 1 << i
+		op.OnEnd = func() {
+			if fabric.IsAnswer(op.Err) {
+				a.mu.Lock()
+				defer a.mu.Unlock()
+				r.hear(e, ticket)
+			}
+		}
+	}
+	return enlisted
+}
+
 func (r *rollCall) hear(e EnclosureID, ticket uint64) {
 	r.heard.enter(e, ticket)
 	for len(r.waiting) > 0 && r.heard.covers(r.waiting[0].ticket) {
@@ -352,6 +390,7 @@ func (r *rollCall) hear(e EnclosureID, ticket uint64) {
 func (in *inquiry) completeRollCall() {
 	if in.reliesOnOthers {
 		in.reliesOnOthers = false
+		in.asker.relying.Add(-1)
 		in.callSentinels(&in.rollCall.called)
 	}
 }
