@@ -70,7 +70,7 @@ func (s *Store) audit(g group) (findings, error) {
 			empty = append(empty, i)
 		case pieced >= 0: // That version may never have been complete.
 		case g.Members[i].State != cluster.Suspect || g.Members[i].Recalled:
-		case isOld(r, best):
+		case g.isOld(r, best):
 			old = append(old, i)
 		case !bytes.Equal(r.image.body(), found.body):
 			found.unfinished = true
@@ -94,7 +94,7 @@ func (s *Store) audit(g group) (findings, error) {
 		}
 	}
 	for _, i := range old {
-		if isOld(again[i], best) {
+		if g.isOld(again[i], best) {
 			found.bad++
 		}
 	}
@@ -102,15 +102,15 @@ func (s *Store) audit(g group) (findings, error) {
 }
 
 // isOld reports whether r is further behind best than a crash can leave a sound drive. That may
-// have missed one update, and then a mender's reissue of it.
-func isOld(r replica, best *replica) bool {
+// have missed one update, or some pipelined ones, and then a mender's reissue of it.
+func (g group) isOld(r replica, best *replica) bool {
 	if r.rotten || bytes.Equal(r.image.body(), best.image.body()) {
 		return false
 	}
 	if r.header.blank() {
 		return hasForgotten(r, best)
 	}
-	lastExcused := r.header.counter() + 1
+	lastExcused := g.furthestFrom(r.header.counter(), &best.header)
 	if best.header.reissued() {
 		lastExcused += 2
 	}

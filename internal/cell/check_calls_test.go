@@ -67,12 +67,15 @@ func diaryIn(body []byte) (d diary) {
 type verb byte
 
 const (
-	reading  verb = 'r'
-	settling verb = 's'
-	scouring verb = 'm' // a scrub that writes off a lost page, and also rebuilds the group if nothing fails meanwhile
-	updating verb = 'u'
-	trying   verb = 't' // an update that gives up if its edit is called again
+	reading   verb = 'r'
+	settling  verb = 's'
+	scouring  verb = 'm' // a scrub that writes off a lost page, and also rebuilds the group if nothing fails meanwhile
+	updating  verb = 'u'
+	trying    verb = 't' // an update that gives up if its edit is called again
+	following verb = 'p' // an update whose hint is old, so that it reads first if the page is shared
 )
+
+func (v verb) updates() bool { return v == updating || v == trying || v == following }
 
 // looksUp reports whether v is a read that asks one member first. Such a verb is that member's digit.
 func (v verb) looksUp() bool { return '0' <= v && v <= '9' }
@@ -154,6 +157,7 @@ type machine struct {
 	hints  *otter.Cache[Addr, *Page]
 	// hasLookups says that the feature is on. Without it, or if skipsFence, nobody fences.
 	hasLookups, skipsFence bool
+	pipelineDepth          uint64
 }
 
 type transition struct {
@@ -217,10 +221,15 @@ type puppet struct {
 func (m *machine) replay(c call, past []exchange) stepID {
 	p := &puppet{machine: m, at: step{call: c, past: past, chart: c.chart}, script: past}
 	if m.hints.Invalidate(checked); c.hint != 0 {
-		m.hints.Set(checked, &Page{image: m.image(c.hint), config: c.hintConfig, found: time.Now()})
+		hint := &Page{image: m.image(c.hint), config: c.hintConfig, found: time.Now()}
+		if c.verb == following {
+			hint.found = hint.found.Add(-2 * hintLife)
+		}
+		m.hints.Set(checked, hint)
 	}
 	store, done := newStore(p, m.hints), make(chan struct{})
 	store.nonce = p.nonce
+	store.depth = m.pipelineDepth
 	store.notes.isManual = true
 	go func() {
 		defer close(done)
@@ -359,7 +368,7 @@ func (p *puppet) Map() *cluster.Map {
 		m.NextSession = cluster.SessionID(p.at.chart)
 		return &m
 	}
-	return &cluster.Map{Epoch: uint64(c.epoch), NextSession: cluster.SessionID(p.at.chart), Groups: []cluster.Group{c.group()}}
+	return &cluster.Map{Epoch: uint64(c.epoch), NextSession: cluster.SessionID(p.at.chart), Groups: []cluster.Group{c.group()}, Features: p.features(nil)}
 }
 
 // Await takes a step if the call has sent nothing, so that it can learn of a new map.

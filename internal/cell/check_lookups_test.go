@@ -56,11 +56,15 @@ func TestTheModelFindsWhatTheRulesOfLookupsAreFor(t *testing.T) {
 
 func TestRandomWalksWithLookups(t *testing.T) {
 	testtier.Heavy(t)
-	const walksPerMachine = 10
-	for name, huge := range map[string]string{
+	walkThroughEach(t, map[string]string{
 		"sketched":    fmt.Sprintf("quiet:u0t,t1u,2s0,012:%s:%d:60", strings.Repeat("*LLF,", 6), maxStrays),
 		"real policy": fmt.Sprintf("map/quiet:u0t,t1u,2s0,032:%s:%d:120", strings.Repeat("OOIIYWDNFSPKJHUBERGZL,", 12), maxStrays),
-	} {
+	})
+}
+
+func walkThroughEach(t *testing.T, scenarios map[string]string) {
+	const walksPerMachine = 10
+	for name, huge := range scenarios {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {

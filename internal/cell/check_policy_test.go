@@ -80,7 +80,7 @@ func (k *checker) adoptPolicy(w *world) {
 	c := *k.chart(w.chart)
 	m := &cluster.Map{Epoch: 1, Groups: []cluster.Group{c.group()}, Enclosures: make([]cluster.Enclosure, maxDrives)}
 	m.Layout = cluster.Layout{SlabSize: 1 << 20, BulkZoneSize: 1 << 20}
-	m.Features = cluster.KnownFeatures()
+	m.Features = k.features(cluster.KnownFeatures())
 	for id := range maxDrives {
 		m.Drives = append(m.Drives, cluster.Drive{Enclosure: cluster.EnclosureID(id), Media: mediaOf(id, 0), Incarnation: 1, Started: 1, Blanked: 1})
 		w.disks[id].epoch = 1

@@ -27,6 +27,8 @@ var (
 type scenario struct {
 	policy
 	origin
+	// depth is that of pipelined updates, or 0 without the feature.
+	depth    uint64
 	scripts  []string // each session's calls, as verbs
 	faults   []string // the choices for the first fault, the second, and so on
 	mishaps  uint8    // swaps that time out or are resent
@@ -48,9 +50,12 @@ const (
 )
 
 // plot reads a scenario's fields, which colons separate. A star is any fault that
-// a drive can have. A policy and a slash may come first. After an @, digits list the members
+// a drive can have. A depth and a > may come first, and then a policy and a slash. After an @, digits list the members
 // that a fault may strike, and a dot keeps it from striking in the middle of a call.
 func plot(text string) (s scenario) {
+	if depth, rest, ok := strings.Cut(text, ">"); ok {
+		s.depth, text = uint64(depth[0]-'0'), rest
+	}
 	if name, rest, ok := strings.Cut(text, "/"); ok {
 		s.policy, text = policy(name), rest
 	}
@@ -146,12 +151,12 @@ var largeScenarios = []string{
 }
 
 func TestEveryInterleaving(t *testing.T) {
-	scenarios := slices.Concat(smallScenarios, lookupScenarios)
+	scenarios := slices.Concat(smallScenarios, lookupScenarios, pipelineScenarios)
 	switch {
 	case *chosen != "":
 		scenarios = strings.Fields(*chosen)
 	case *deep:
-		scenarios = slices.Concat(scenarios, largeScenarios, largeLookupScenarios)
+		scenarios = slices.Concat(scenarios, largeScenarios, largeLookupScenarios, largePipelineScenarios)
 	case testtier.Quick():
 		scenarios = scenarios[:1]
 	}
@@ -228,6 +233,7 @@ func newChecker(s scenario) (*checker, world) {
 		}
 		k.drivesRemember = k.drivesRemember || strings.ContainsRune(choices, rune(lostWrite))
 	}
+	k.pipelineDepth = s.depth
 	k.hasLookups = strings.ContainsAny(strings.Join(s.scripts, ""), "0123")
 	if k.skipsFence = s.policy == unfenced; k.skipsFence {
 		k.policy, s.policy = sketched, sketched
@@ -239,7 +245,7 @@ func newChecker(s scenario) (*checker, world) {
 		if writer := map[origin]cluster.SessionID{owned: 1, contended: 9}[s.origin]; writer != 0 {
 			page.addReceipt(writer, k.firstCounter)
 		}
-		page.seal(group{Group: new(c.group()), m: new(cluster.Map), addr: checked}, k.firstCounter, 9)
+		page.seal(group{Group: new(c.group()), m: new(cluster.Map), addr: checked}, k.firstCounter, 9, 0)
 	}
 	w := world{chart: k.chartID(c)}
 	for i := range w.disks {
@@ -248,7 +254,7 @@ func newChecker(s scenario) (*checker, world) {
 		}
 	}
 	for i, script := range s.scripts {
-		if w.actors[i].chart = w.chart; i < len(s.scripts)-1 || verb(script[0]) == updating || verb(script[0]) == trying {
+		if w.actors[i].chart = w.chart; i < len(s.scripts)-1 || verb(script[0]).updates() {
 			w.actors[i].hint, w.actors[i].hintConfig = w.disks[0].page, 1
 		}
 	}

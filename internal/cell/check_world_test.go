@@ -292,7 +292,7 @@ func (k *checker) judge(w *world, s *step, floor diary) {
 		k.fail("both %x and %x were returned", w.shown, s.value)
 	case s.value.repeats():
 		k.fail("an update was applied twice: %x", s.value)
-	case (s.verb == updating || s.verb == trying) && !s.declined && !s.value.has(s.entry):
+	case s.verb.updates() && !s.declined && !s.value.has(s.entry):
 		k.fail("update %x was acked, but is not in %x", s.entry, s.value)
 	}
 	w.shown = max(w.shown, s.value)

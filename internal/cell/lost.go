@@ -136,7 +136,7 @@ func (s *Store) remakeLedger(g group, t Tract) error {
 	remade := new(image)
 	binary.LittleEndian.PutUint32(remade.body(), t.cells)
 	// Any member may have forgotten what it granted.
-	remade.seal(g, highestCounter(replicas)+largestStep, 0)
+	remade.seal(g, highestCounter(replicas)+largestStep, 0, 0)
 	err = s.placeBid(g, g.swap(0, &replicas[0].stored, g.changes(nil, remade), nil))
 	if errors.Is(err, fabric.ErrNoSpace) {
 		return fmt.Errorf("%v: %w: %w", g.addr, ErrCramped, err)

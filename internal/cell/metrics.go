@@ -11,6 +11,8 @@ var (
 	notesTotal        = counter("notes_total", "Versions that their members were told are complete.")
 	editsTotal        = counter("edits_total", "Edits submitted. Concurrent ones share a swap.")
 	swapsTotal        = counter("swaps_total", "Compare-and-swaps of a cell begun.")
+	pipelinedTotal    = counter("pipelined_swaps_total", "Swaps from a version that was not known to have reached every member.")
+	lateSwapsTotal    = counter("overtaking_swaps_total", "Pipelined swaps that reached a member before their base, and were repeated.")
 	conflictsTotal    = counter("conflicts_total", "Swaps lost to another front-end.")
 	doubtsTotal       = counter("doubts_total", "Swaps whose outcome had to be looked up.")
 	completionsTotal  = counter("completions_total", "Versions copied by a reader to members that lacked them.")

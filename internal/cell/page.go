@@ -13,9 +13,10 @@ import (
 
 // A page on the media, in little-endian order:
 //
-//	0         8        12       16         20           24      32         768    8192
-//	| counter | config | writer | page sum | header sum | epoch | receipts | body |
+//	0         8        12       15         16         20           24      32         768    8192
+//	| counter | config | writer | pedigree | page sum | header sum | epoch | receipts | body |
 //
+// The pedigree is 0 without the feature that pipeline.go describes.
 // The header is what a CAS compares. The page sum covers all that follows the
 // header. The header sum is bound to the format, the cluster and the address.
 // A header of zeros is a page that was never written. One whose config
@@ -26,6 +27,7 @@ const (
 
 	formatVersion = 2
 	headerSize    = fabric.VersionSize
+	pedigreeAt    = 15
 	receiptsStart = 32
 	bodyStart     = 768
 )
@@ -50,7 +52,7 @@ func (h *header) config() uint32  { return binary.LittleEndian.Uint32(h[8:]) }
 func (h *header) blank() bool     { return *h == header{} }
 
 func (h *header) writer() cluster.SessionID {
-	return cluster.SessionID(binary.LittleEndian.Uint32(h[12:]))
+	return cluster.SessionID(binary.LittleEndian.Uint32(h[12:])) & cluster.MaxSessionID
 }
 
 // reissued reports whether the version repeats an earlier one, which may never
@@ -93,10 +95,13 @@ func (p *image) matchesHeader() bool {
 }
 
 // seal gives p its version and checksums.
-func (p *image) seal(g group, counter uint64, writer cluster.SessionID) {
+func (p *image) seal(g group, counter uint64, writer cluster.SessionID, how pedigree) {
 	binary.LittleEndian.PutUint64(p[0:], counter)
 	binary.LittleEndian.PutUint32(p[8:], g.Config)
 	binary.LittleEndian.PutUint32(p[12:], uint32(writer))
+	if g.isPipelining() {
+		p[pedigreeAt] = byte(how)
+	}
 	binary.LittleEndian.PutUint64(p[headerSize:], g.m.Epoch)
 	binary.LittleEndian.PutUint32(p[16:], crc32.Checksum(p[headerSize:], castagnoli))
 	binary.LittleEndian.PutUint32(p[20:], p.header().sum(g.m.ID, g.addr))

@@ -176,11 +176,11 @@ func (s *Store) reserveNew(g group) (*image, error) {
 
 // baseFor returns what a swap from page must expect. That is page itself, unless
 // it is blank.
-func (s *Store) baseFor(g group, page *Page) (*image, error) {
-	if page.image.header().blank() {
+func (s *Store) baseFor(g group, page *image) (*image, error) {
+	if page.header().blank() {
 		return s.reserveNew(g)
 	}
-	return page.image, nil
+	return page, nil
 }
 
 func fullIfNoSpace(err error) error {

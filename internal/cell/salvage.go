@@ -92,8 +92,8 @@ func splice(a, b, older *image, longest int) *image {
 //
 // No checksum vouches for those receipts. So one counts only if both copies have it, if its
 // counter lies between best's and the reissue's, and if it is not itself what has rotted.
-func receiptsSkip(a, b *image, best *replica) bool {
-	next := best.stored.counter() + 1
+func (g group) receiptsSkip(a, b *image, best *replica) bool {
+	next := g.furthestFrom(best.stored.counter(), a.header())
 	if !a.header().reissued() || a.header().counter() <= next {
 		return false
 	}

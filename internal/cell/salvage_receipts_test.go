@@ -12,17 +12,17 @@ func TestRotInTheReceiptsDoesNotMakeAnOldDiskOfASoundOne(t *testing.T) {
 	third := new(image)
 	third.addReceipt(1, 6)
 	third.addReceipt(2, 7)
-	third.seal(g, 7, 2)
+	third.seal(g, 7, 2, 0)
 	best := holding(third)
 
 	reissue := third.clone()
 	reissue.addReceipt(2, 8)
-	reissue.seal(g, 1000, 0)
+	reissue.seal(g, 1000, 0, 0)
 	for at := receiptsStart; at < receiptsStart+4*receiptSize; at++ {
 		for mask := 1; mask < 256; mask++ {
 			rotten := reissue.clone()
 			rotten[at] ^= byte(mask)
-			if receiptsSkip(rotten, rotten, &best) {
+			if g.receiptsSkip(rotten, rotten, &best) {
 				t.Fatalf("a flip of %#x in byte %d condemns the page", mask, at)
 			}
 		}

@@ -50,79 +50,133 @@ func (s *Store) serveUpdates(t *turn[Edit]) (*Page, error) {
 		<-s.swapping
 		editsTotal.Add(float64(len(t.requests)))
 	}()
-	a := t.addr
-	base := s.Hint(a)
-	if base != nil && base.image.shared(s.session.ID()) && time.Since(base.found) > hintLife {
-		base = nil
-	}
-	var rival *image
-	current := false // base was the cell's value after the last request came
+	k := s.knowledgeOf(t.addr)
+	wasScouted := s.takeScouted(t.addr, &k)
 	for lost, began := 0, time.Now(); ; {
 		if t.gather() {
-			current = false
+			k.isCurrent = false
 		}
-		g, err := s.groupOf(a)
+		g, err := s.groupOf(t.addr)
 		if err != nil {
 			return nil, err
 		}
-		if g.Short() {
-			return nil, errShort
+		base, err := s.findBase(g, &k)
+		if errors.Is(err, errRaced) {
+			continue
 		}
-		if base == nil || base.config != g.Config {
-			if base, err = s.read(g, agreed, rival); errors.Is(err, errRaced) {
-				continue
-			} else if err != nil {
-				return nil, err
-			}
-			current = true
+		if err != nil {
+			return nil, err
 		}
 
-		next, changed := base.image.clone(), false
+		next, changed := base.clone(), false
 		for _, edit := range t.requests {
 			changed = edit(next.body()) || changed
 		}
 		if !changed {
-			if current {
-				return base, nil
+			if k.isCurrent {
+				return k.complete, nil
 			}
-			base = nil
+			k.complete, k.mustAgree = nil, true
 			continue
 		}
-		from, err := s.baseFor(g, base)
-		if errors.Is(err, errRaced) {
-			base = nil
+		var how pedigree
+		switch {
+		case k.complete == nil:
+			how = ordered | pipelined
+			pipelinedTotal.Inc()
+		case lost > 0 || base.shared(s.session.ID()):
+			how = ordered
+		}
+		if base, err = s.baseFor(g, base); errors.Is(err, errRaced) {
+			k.complete, k.mustAgree = nil, true
 			continue
 		}
 		if err != nil {
 			return nil, err
 		}
-		counter := from.header().counter() + 1
+		counter := base.header().counter() + 1
 		next.addReceipt(s.session.ID(), counter)
-		next.seal(g, counter, s.session.ID())
+		next.seal(g, counter, s.session.ID(), how)
 
-		vanguard := len(g.Members)
-		if lost > 0 || base.image.shared(s.session.ID()) {
-			vanguard = 1
-		}
-		if base, rival, err = s.swap(g, from, next, vanguard); !errors.Is(err, errRaced) {
-			return base, err
+		if k.complete, k.first.image, err = s.swap(g, base, next, how); !errors.Is(err, errRaced) {
+			return k.complete, err
 		}
 		conflictsTotal.Inc()
-		s.noteQueue(a)
+		s.noteQueue(t.addr)
 		contended.End()
 		contended = delay.Page.Begin(len(t.requests))
-		if current, lost = true, lost+1; lost > eagerTries {
+		k.isCurrent, k.isShared, k.isTipFresh = k.complete != nil, true, k.first.image != nil
+		if wasScouted { // That may have been long ago, so this says little of the contention.
+			wasScouted = false
+			continue
+		}
+		if lost++; lost > eagerTries {
 			limit := min(maxBackoff, time.Since(began)+1)
 			time.Sleep(time.Duration(s.session.Random() % uint64(limit)))
-			base = nil
+			k.complete, k.isTipFresh = nil, false
 		}
 	}
 }
 
+// knowledge is what a round of updates has of its cell.
+type knowledge struct {
+	complete *Page // or nil
+	// isCurrent says that this was the cell's value after the last request came.
+	isCurrent bool
+	first     tip
+	// isTipFresh says that first is worth a try without another read.
+	isTipFresh bool
+	isShared   bool
+	// mustAgree says that the next read must ask every member.
+	mustAgree bool
+}
+
+func (s *Store) knowledgeOf(a Addr) (k knowledge) {
+	k.complete = s.Hint(a)
+	if hint := k.complete; hint != nil && hint.image.shared(s.session.ID()) {
+		// After a change of configuration, the first member's version would be of no use.
+		k.isShared = hint.config == s.session.Map().Groups[a.Group()].Config
+		if time.Since(hint.found) > hintLife {
+			k.complete = nil
+		}
+	}
+	return k
+}
+
+// findBase returns a version for an update to start from. That is k.complete, unless the update is to be pipelined.
+func (s *Store) findBase(g group, k *knowledge) (_ *image, err error) {
+	if g.Short() {
+		return nil, errShort
+	}
+	if k.complete != nil && k.complete.config == g.Config {
+		return k.complete.image, nil
+	}
+	k.complete, k.isCurrent = nil, false
+	if k.isShared && !k.mustAgree && g.isPipelining() {
+		if !k.isTipFresh || k.first.config != g.Config {
+			if k.first, k.complete, err = s.readTip(g); err != nil {
+				return nil, err
+			}
+		}
+		if k.complete != nil {
+			return k.complete.image, nil
+		}
+		if g.mayBuildOn(k.first) {
+			return k.first.image, nil
+		}
+	}
+	k.isTipFresh = false
+	if k.complete, err = s.read(g, agreed, k.first.image); err != nil {
+		return nil, err
+	}
+	k.isCurrent, k.mustAgree = true, false
+	return k.complete.image, nil
+}
+
 // swap replaces base by next, and learns whether it did. With errRaced it may
 // return the cell's value, or else the rival version that the first member holds.
-func (s *Store) swap(g group, base, next *image, vanguard int) (page *Page, rival *image, err error) {
-	switch try := s.trySwap(g, base, next, vanguard); {
+func (s *Store) swap(g group, base, next *image, how pedigree) (page *Page, rival *image, err error) {
+	switch try := s.trySwap(g, base, next, how); {
 	case try.err == nil:
 		g.swaps = s.swapsOf(g.addr).Add(1)
 		page = s.remember(g, next, nil)
@@ -151,10 +205,14 @@ type trial struct {
 	unanimous bool
 }
 
-// trySwap swaps the first vanguard members together and, if they all agree, the
-// rest. Sending to one first costs a round trip, and spares rivals a fork.
-func (s *Store) trySwap(g group, base, next *image, vanguard int) (try trial) {
+// trySwap swaps all the members together, unless the version is ordered.
+// Sending to one first costs a round trip, and spares rivals a fork.
+func (s *Store) trySwap(g group, base, next *image, how pedigree) (try trial) {
 	swapsTotal.Inc()
+	vanguard := len(g.Members)
+	if how&ordered != 0 {
+		vanguard = 1
+	}
 	changes := g.changes(base, next)
 	ops := make([]cluster.Op, len(g.Members))
 	found, headers := spareImages.Get().(*image), make([]header, len(ops))
@@ -164,6 +222,9 @@ func (s *Store) trySwap(g group, base, next *image, vanguard int) (try trial) {
 	}
 	if try.err = s.copyTo(g, next, ops[:vanguard]); try.err == nil && vanguard < len(ops) {
 		try.doubtful, try.err = true, s.copyTo(g, next, ops[vanguard:])
+		if try.err == errRaced && how&pipelined != 0 {
+			try.err = s.swapLateMembers(g, base, next, ops[vanguard:])
+		}
 	}
 	try.doubtful = try.doubtful || slices.ContainsFunc(ops[:vanguard], mayHaveLanded)
 	if try.doubtful || ops[0].Err != errRaced {
@@ -197,13 +258,17 @@ func (s *Store) decide(a Addr, counter uint64) (*Page, error) {
 		if err != nil || page.image.header().counter() >= counter {
 			return page, err
 		}
-		from, err := s.baseFor(g, page)
+		from, err := s.baseFor(g, page.image)
 		if err != nil {
 			return nil, err
 		}
 		bumped := page.image.clone()
-		bumped.seal(g, counter, s.session.ID())
-		if err := s.trySwap(g, from, bumped, 1).err; err != nil {
+		how := ordered
+		if from.header().counter()+1 < counter { // The swap was pipelined, and its base has been given up.
+			how |= pipelined
+		}
+		bumped.seal(g, counter, s.session.ID(), how)
+		if err := s.trySwap(g, from, bumped, how).err; err != nil {
 			return nil, err
 		}
 		return s.remember(g, bumped, nil), nil

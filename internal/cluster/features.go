@@ -57,6 +57,10 @@ const WorkLists Feature = "work-lists"
 // newFeatures says when it is off. See journal/design/jobs.md, which has what it gains.
 const Jobs Feature = "jobs"
 
+// PipelinedUpdates lets an update of a shared page read one copy, and build on a version that has yet to reach the others.
+// newFeatures says when it is off. See journal/design/pipelined-updates.md, which has what it gains.
+const PipelinedUpdates Feature = "pipelined-updates"
+
 // newFeatures lists those that this build can do without, the oldest first. Add each at the end.
 //
 // An upgraded cluster has them off, so that its nodes can go back to the last release. Each one's comment
@@ -72,6 +76,7 @@ var newFeatures = []Feature{
 	ChangeMarks,
 	WorkLists,
 	Jobs,
+	PipelinedUpdates,
 }
 
 // knownFeatures only grows, so its length is all that a session need tell the others.

@@ -1,6 +1,6 @@
 # One page that every front-end writes
 
-*2027-01-10. Measured, and not mended.* The review of 25d8cf4e had 80 clients write one small file: 2,500 times a second through 8 front-ends, and 450 through 80.
+*2027-01-10. The rate has since been raised by [pipelined updates](pipelined-updates.md#one-hot-page).* The review of 25d8cf4e had 80 clients write one small file: 2,500 times a second through 8 front-ends, and 450 through 80.
 With 160 front-ends, while enclosures restarted in turn, one write gave up after 60 s. The aims were half the rate, and no write of 5 s. **Both are missed.**
 
     SHOAL_TESTS=full go test ./test/crowd -v -run 'AHotFile$' -cycle -enclosures 8 -prices direct -span 1s

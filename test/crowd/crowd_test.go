@@ -36,6 +36,7 @@ var (
 	driveGiB       = flag.Int64("drive-gib", 1, "the size of each drive")
 	writersFlag    = flag.Int("writers", 0, "in all (default 25 for each front-end)")
 	prices         = flag.String("prices", "tunnelled", "what the fabric charges: tunnelled, direct or none")
+	unpipelined    = flag.Bool("unpipelined", false, "leave the feature pipelined-updates off")
 	roundTrip      = flag.Duration("round-trip", time.Millisecond, "with -prices none; longer stands for an overloaded cluster")
 )
 
@@ -67,6 +68,9 @@ func options(t *testing.T) clustertest.Options {
 	var without []cluster.Feature
 	if *threeCopies {
 		without = append(without, cluster.OneCopy)
+	}
+	if *unpipelined {
+		without = append(without, cluster.PipelinedUpdates)
 	}
 	return clustertest.Options{
 		Seed: *seed, Enclosures: enclosures(), Drives: *drives, DriveSize: *driveGiB << 30, BufferSize: bufferSize,

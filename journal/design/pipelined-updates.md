@@ -1,0 +1,82 @@
+# Pipelined updates
+
+*2027-01-10. In force, with the feature `pipelined-updates` (`cell/pipeline.go`, `cell/scout.go`).*
+
+## The problem
+
+A small file took ten messages, and [over half were for its lane](fewer-trips.md): three to read the leaf, three to swap it, and more to complete a rival's version, or to read again after a lost race.
+Those were also three of its six trips. An update had to start from a version that all three members held, so a page took one update for every two trips, and [a hot one](hot-pages.md) no more than 2,200 a second.
+
+Profiles of a storm were flat again. `cell`, `tree` and `txn` together have a fifth of a front-end's time, and a tenth of the cluster's. Allocation has half of that. So only fewer messages could gain much.
+
+## The options
+
+| Option | Messages for the lane; trips | |
+|---|---|---|
+| As it was | 6, and about 2 for rivals; 3 | |
+| Read the first member, and believe a [note](one-copy-lookups.md) from the last writer | 5, and more when the note is late; 3 or 4 | On paper. It changes no rule, and saves a tenth at best |
+| Swap the members one by one, with the note beside the last swap, and read that member | 4; 4 | On paper. Each writer holds the page half as long again, and lanes are contended already |
+| **Read the first member, and build on whatever it holds** | 4, and 1 for each lost race; 3 | Chosen |
+| **...and send that read beside the work that comes first** | The same; 2 | Chosen |
+
+Earlier entries had turned the last two down: the first as unsafe, and the second because a lost race then cost two trips. It now costs one, since the swap that fails brings the next base. So the early read can lose no time.
+
+## Why it is safe
+
+Each member is still swapped from the base and from nothing else, so a version that reaches all three has a base that did. Whoever finds the members different mends them as before. These things rested on the old rule:
+
+| What rested on it | Now |
+|---|---|
+| A reader passes an update that only one member has, since its base was complete | The others may hold a rival that the first member never took. So a version says whether it went to the first member first, and only such a one is returned past a pipelined update |
+| One lost write leaves a tie, which the other two members win | Two updates on what was left would outrank them. So the first member must be a drive that [remembers its writes](one-copy-lookups.md#the-design), which its answer about the note shows |
+| A member is at most one version behind, unless it is an old disk | Every sixteenth version needs a complete base, and a pipelined one says so. `weigh`, `receiptsSkip` and the audit excuse that much, for such versions only |
+| A reservation outranks what a member has forgotten | Its step is 256, which covers sixteen more |
+| A swap that got no answer is decided by bumping the page to its counter | That may now be a leap, and is marked as pipelined |
+| An edit that changes nothing returns the page | It first reads all the members |
+
+**The price** lies beyond the promise. If two copies of a pipelined version rot, and the third drive is an old disk that lacks at most sixteen versions, the old one is used and an error is logged. That used to happen only if it lacked one.
+
+A swap can reach a member before its base does. That happened to 4% of them on real processes. It is sent once more, and 2% then go on to read all the members.
+
+## How it is checked
+
+[The check of cells](cell-model.md) runs the real code. `5>` before a scenario turns the feature on, with a depth of five, and `p` is an update whose hint is old.
+
+| Exhausted | States |
+|---|---|
+| Three writers | 2,585,599 |
+| Two, and one that swaps all members at once | 4,462,561 |
+| Two and a reader; and a lookup | 153,566; 227,566 |
+| Two, and a swap that times out or is resent | 63,148 |
+| Two, and rot, zeros or a lost write | 288,636 |
+| Two, and a restart, old disk, emptying, replacement or move | 2,939,429 |
+| Two, a restart, and two rotten copies | 1,877,722 |
+| Two, an eviction and a settle | 663,150 |
+| Two, and an outage under the real policy | 4,003,647 |
+
+It also passed 6,000 random walks with four sessions and up to twelve faults, and finds the loss on a drive that has no memory of its writes. Scouts are not in it, and a reader beside a fork and a pipelined update is too large for it. Those have tests on real sessions.
+
+## What each change gains
+
+FIGURES
+
+### One hot page
+
+These are 80 clients of one small file, in virtual time, in one run of 0.3 s each.
+
+    SHOAL_TESTS=full go test ./test/crowd -v -run 'AHotFile$' -cycle -enclosures 8 -prices direct -span 300ms    # -unpipelined
+
+| Writes a second; messages for each | Through 8 front-ends | Through 80 | Share |
+|---|---|---|---|
+| Without the feature | 7,427; 10 | 2,103; 82 | 28% |
+| With it | 12,162; 14 | 6,182; 62 | 51% |
+
+Each write through 80 still loses ten races. Only turns would end that.
+
+## Not built
+
+| Idea | Why |
+|---|---|
+| Use the 8 KiB of a lost swap again | The tree knows a round's plan for a split by the address of its page. The whole of allocation is 5% of the CPU |
+| A file's bytes and its commit in one round | [As before](fewer-trips.md#reasoned-and-not-built): whoever completes the swap does not copy the bytes |
+| Keep a session's leaves and its buffer segment on the same three enclosures | Its leaves already come sixteen at a time from one group. It might save half a message |
