@@ -55,6 +55,10 @@ const (
 	checksKept    = 3
 	veryFarFactor = 4
 	veryFarMargin = 5 * time.Millisecond
+
+	// One that stops and starts answers its last checks at once, and one whose disk crawls answers them all. Such an enclosure is
+	// very far for stallMemory, after it has stalled twice within that time: see slow_latency.go. One hiccup foretells nothing.
+	stallMemory = 2 * time.Second
 )
 
 var farGauge = promauto.NewGauge(prometheus.GaugeOpts{
@@ -102,13 +106,16 @@ type tripTimer struct {
 
 	mu sync.Mutex
 	trips
+	// stalls are the uptimes of the last two, or 0.
+	stalls [2]time.Duration
 }
 
 // trips are the times of an enclosure's latest round trips, the last one last.
 type trips struct {
 	samples []time.Duration
 	// checks are the samples that were reads of nothing, in the present run of them.
-	checks []time.Duration
+	checks     []time.Duration
+	isStalling bool
 }
 
 // offer times op if it is a small read, and a sample is due.
@@ -145,6 +152,12 @@ func (t *tripTimer) addCheck(took time.Duration) {
 	t.checks = appendKeeping(t.checks, took, checksKept)
 }
 
+func (t *tripTimer) addStall(uptime time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.stalls = [...]time.Duration{t.stalls[1], uptime}
+}
+
 func appendKeeping(times []time.Duration, next time.Duration, most int) []time.Duration {
 	if len(times) == most {
 		times = slices.Delete(times, 0, 1)
@@ -153,13 +166,15 @@ func appendKeeping(times []time.Duration, next time.Duration, most int) []time.D
 }
 
 // latest returns a copy of the trips. It first forgets the checks, unless those are going on.
-func (t *tripTimer) latest(isChecked bool) trips {
+func (t *tripTimer) latest(isChecked bool, uptime time.Duration) trips {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !isChecked {
 		t.checks = nil
 	}
-	return trips{slices.Clone(t.samples), slices.Clone(t.checks)}
+	earlier, last := t.stalls[0], t.stalls[1]
+	isStalling := earlier != 0 && last-earlier < stallMemory && uptime-last < stallMemory
+	return trips{slices.Clone(t.samples), slices.Clone(t.checks), isStalling}
 }
 
 // check times a read of nothing. It does not wait.
@@ -189,7 +204,7 @@ func (s *Session) Distances() Distances {
 	anyDrive := make([]DriveID, len(m.Enclosures))
 	for _, id := range m.upDrives() {
 		if e := m.Drives[id].Enclosure; all[e].samples == nil {
-			all[e] = r.timers[e].latest(last.checked.has(e))
+			all[e] = r.timers[e].latest(last.checked.has(e), s.clock.uptime())
 			anyDrive[e] = id
 		}
 	}
@@ -213,6 +228,9 @@ func judgeDistances(all []trips, former Distances) (next distanceVerdict) {
 		if len(t.samples) >= 2 {
 			judged = append(judged, EnclosureID(e))
 			medians[e] = slices.Sorted(slices.Values(t.samples))[(len(t.samples)-1)/2]
+			if t.isStalling {
+				medians[e] = max(medians[e], stallTicks*latencyTick)
+			}
 		}
 	}
 	if len(judged) < farOneIn {
@@ -231,7 +249,7 @@ func judgeDistances(all []trips, former Distances) (next distanceVerdict) {
 		samples, checks := all[e].samples, all[e].checks
 		switch {
 		case rank >= len(judged)/farOneIn:
-		case len(checks) == checksKept && min(medians[e], slices.Min(checks)) > veryFarLimit:
+		case all[e].isStalling, len(checks) == checksKept && min(medians[e], slices.Min(checks)) > veryFarLimit:
 			next.of[e] = VeryFar
 		case medians[e] > farLimit:
 			next.of[e] = Far

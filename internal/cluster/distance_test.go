@@ -16,7 +16,7 @@ func steadyTrips(milliseconds ...int) []trips {
 		if e < len(milliseconds) {
 			took[0] = time.Duration(milliseconds[e]) * time.Millisecond
 		}
-		all[e] = trips{slices.Repeat(took, samplesKept), slices.Repeat(took, checksKept)}
+		all[e] = trips{samples: slices.Repeat(took, samplesKept), checks: slices.Repeat(took, checksKept)}
 	}
 	return all
 }
@@ -50,6 +50,23 @@ func TestOnlyChecksMakeAnEnclosureVeryFar(t *testing.T) {
 	all[0].checks = all[0].checks[1:]
 	all[1].checks[0] = 3 * time.Millisecond
 	expectDistances(t, judgeDistances(all, Distances{}), Far, Far, VeryFar)
+}
+
+func TestTwoStallsMakeAnEnclosureVeryFarForAWhile(t *testing.T) {
+	var timer tripTimer
+	expectAt := func(uptime time.Duration, want Distance) {
+		t.Helper()
+		all := steadyTrips()
+		all[0].isStalling = timer.latest(false, uptime).isStalling
+		expectDistances(t, judgeDistances(all, Distances{}), want)
+	}
+	timer.addStall(time.Second)
+	expectAt(time.Second, Near)
+	timer.addStall(time.Minute)
+	expectAt(time.Minute, Near)
+	timer.addStall(time.Minute + time.Second)
+	expectAt(time.Minute+time.Second, VeryFar)
+	expectAt(time.Minute+time.Second+stallMemory, Near)
 }
 
 // All have the same delays, of which one in ten is over 3.6 times the median, and one in a hundred over 10 times.

@@ -22,6 +22,8 @@ const (
 	// It is suspected once it has been late in suspectTicks of the last windowTicks, and until in under half as many.
 	windowTicks  = 32
 	suspectTicks = 10
+	// It has stalled if a sample in Fast is late for stallTicks.
+	stallTicks = 6
 )
 
 // A latencySampler belongs to one enclosure.
@@ -32,6 +34,8 @@ type latencySampler struct {
 	// The watcher's own.
 	age  [2]int // ticks at which that Op has been found outstanding
 	late uint32 // a bit for each tick of the window, the latest lowest
+	// hasStalled is set for one tick, each time that the sample in Fast has been late for another stallTicks.
+	hasStalled bool
 }
 
 // offer times op, unless another is being timed. It reports whether it does.
@@ -48,6 +52,7 @@ func (l *latencySampler) offer(op *fabric.Op) bool {
 // tick ages the samples, and makes room for new ones. It reports whether there is anything to watch.
 func (l *latencySampler) tick() (isActive bool) {
 	l.late <<= 1
+	l.hasStalled = false
 	for space := range l.ended {
 		ended := l.ended[space].Load()
 		if ended == nil {
@@ -75,6 +80,7 @@ func markLate(samplers []*latencySampler) {
 		for _, l := range samplers {
 			if l.age[space] >= max(minLateTicks, lateFactor*ages[len(ages)/2]) {
 				l.late |= 1<<minLateTicks - 1 // It has been waited for in all those ticks.
+				l.hasStalled = l.hasStalled || space == 0 && l.age[space]%stallTicks == 0
 			}
 		}
 	}
@@ -130,6 +136,11 @@ func (s *Session) watchLatency() {
 		if revised := suspected.revised(current); revised != suspected {
 			suspected = revised
 			s.announce(suspected)
+		}
+		for e, r := range current.routes {
+			if r.latency.hasStalled {
+				s.rangefinder.timers[e].addStall(s.clock.uptime())
+			}
 		}
 	}
 }

@@ -85,7 +85,10 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [lookups](lookups.md) | How an inode vouches for its name, and crowds on one inode |
 | [wide-directories](wide-directories.md) | Leaves that are there before the crowd comes |
 | [one-copy-lookups](one-copy-lookups.md) | What a lookup needs to read one copy safely, why it must still hear from three enclosures, and what it gains |
-| [hot-pages](hot-pages.md) | Why one page that 80 front-ends write keeps only a third of its rate. Measured, not mended |
+| [hot-pages](hot-pages.md) | Why one page that 80 front-ends write kept only a third of its rate |
+| [pipelined-updates](pipelined-updates.md) | An update of a shared page reads one copy, ahead of time, and does not wait for the last one to be complete |
+| [stalling-enclosures](stalling-enclosures.md) | What a stuttering enclosure costs small files, and half of that saved |
+| [three-silent-enclosures](three-silent-enclosures.md) | The sessions' word fences a map, in place of five sentinels |
 | [nursery](nursery.md) | A small PUT in one round trip: why the prototype was unsafe, and the rules that mend it. Modelled, not built |
 | [work-list](work-list.md) | Upkeep that follows change, and does not wait for the sweep |
 | [jobs](jobs.md) | Work on a whole tree, which all front-ends share |

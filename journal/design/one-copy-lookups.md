@@ -196,6 +196,7 @@ The map has one new field, `Fenced`, which other proposals carry along. Without 
 
 A lookup hears from three enclosures, not five. Five would take an idle front-end five messages, and cannot be had among four. **So three enclosures that fall silent together stop every group that had a member there,** and every session that joins meanwhile.
 Before, they stopped only a group that had all its members there, and the stripes that had a strip on each.
+[The sessions' word](three-silent-enclosures.md) has since ended that wait, unless a front-end falls silent too.
 
 ### Who sends notes
 
@@ -282,4 +283,4 @@ So a stutter costs a save as much as it did. Nothing was changed for it.
 | Ack with two copies, and add the third later | It would not outlive two drives |
 | Give a frozen enclosure up after 0.8 s, not 1.1 | It would bring that fault under a second, and let shorter stops [move the map](a-still-map.md). Not tried |
 | Vote at once when both servers refuse | The link already gives up then, after 0.3 s that spare a restart the vote |
-| Take an enclosure that has lately kept small ops waiting for very far, so that busy pages leave it | [Written](one-copy-lookups-stalls.patch), and never run. Buffer segments would leave it too, and under load some enclosure is always suspected |
+| Take an enclosure that has lately kept small ops waiting for very far, so that busy pages leave it | [Built since](stalling-enclosures.md), in another form than [this patch](one-copy-lookups-stalls.patch) |
