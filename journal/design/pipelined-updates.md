@@ -58,7 +58,35 @@ It also passed 6,000 random walks with four sessions and up to twelve faults, an
 
 ## What each change gains
 
-FIGURES
+On 32 cores at 80 over 24, with drives in memory, three builds took turns: this one, the same without the feature, and 25d8cf4e. A storm was 2,000 writers of 4 KiB over NFS, for 2 s.
+The host withheld much CPU in the first turn, which has a star, and some from 25d8cf4e in the second.
+
+| | 25d8cf4e | Without the feature | With it |
+|---|---|---|---|
+| Files a second | | 17,498\*; 18,851; 18,670 | 15,269\*; **21,101; 20,567** |
+| ...messages for each | | 9.7; 9.8; 9.9 | 8.1; 7.8; 7.8 |
+| ...µs of the nodes' CPU | | 1,582\*; 1,498; 1,525 | 1,617\*; 1,329; 1,370 |
+| Stall for 4 GiB, two rounds, s | 8.41\*, 6.63\*; 3.08, 3.00; 2.67, 2.24 | 2.99\*, 2.64\*; 2.67, 2.59; 2.64, 2.53 | 4.21\*, 3.70\*; 2.73, 2.59; 2.51, 2.30 |
+
+So a storm gains about a tenth, and **the stall's gain is within the noise.** The aims of 30,000 files a second and 2.0 s are missed. A file still costs 1,350 µs, and no part of that is large.
+
+**The 8% that the stall had lost since 25d8cf4e was not traced.** Only one turn of that build was undisturbed. It used 33 and 39 CPU-seconds of the front-ends for a save, against 40 without the feature.
+Its whole run had as many messages, a sixth fewer reads, and none of the 140,000 writes of notes. So notes are the first suspect.
+
+In virtual time, with 20 front-ends and [uneven round trips](long-round-trips.md), one run each:
+
+| | Without the feature | With it | ...and scouts for transactions over several leaves |
+|---|---|---|---|
+| Files a second; messages for each | 8,174; 10.2 | 8,633; 8.2 | |
+| Deleting a checkpoint over NFS: s; messages for each file | 1.99; 21.5 | 1.75; 15.2 | 1.74; 15.2 |
+| ...over S3 | 0.99; 19.2 | 0.83; 11.7 | 0.83; 12.0 |
+| Trips of a lone create; PUT; write-then-rename; remove | 4; 5; 13; 9 | 3; 4; 12; 10 | 3; 4; 11; 7 |
+
+The trips are the scouts' gain, and the messages the pipeline's. The two were not timed apart.
+Swaps now also count towards a lookup's roll call. That is in all these columns but 25d8cf4e's, and was not measured alone. A storm calls 0.25 sentinels for a file.
+
+**A test of held requests then found a livelock** in `txn`. A rename met the intents of a transaction that had been aborted, and began again after fencing its target. It had forgotten that outcome by then,
+and was blocked again, until it was too old. A request now remembers it (`Tx.knowsAborted`).
 
 ### One hot page
 
