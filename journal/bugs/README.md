@@ -56,11 +56,8 @@ CREATE1 has no entry, and is told in [that of its design](../design/creates-outs
 | `fs` | [SNAP7](snap7-linked-files-held-for-nobody.md) | Hard-linked files and clones that snapshots held counted for the wrong project, or for none | SNAP7 |
 | `project` | [BUCKET10, BUCKET13, HOARD3, ROOM4, PUB9](bucket10-ways-round-a-quota.md) | Four ways led round a quota, and it refused a change that added nothing | BUCKET10 |
 | `project` | [HOARD1](hoard1-overwritten-base.md) | Truncated objects, slices of clones and overwritten clones held far more than they counted for | HOARD1 |
-| `project` | [HOARD2, HOARD5, HOARD6](hoard2-number-of-files.md) | No quota limits the number of files, so one team can fill the metadata | HOARD2, HOARD5, HOARD6 |
-| `project` | [HOARD4](hoard4-puts-that-have-not-ended.md) | PUTs that have not ended count towards no quota | HOARD4 |
 | `project` | [LOG22](log22-files-held-now-and-then.md) | Removed files that are held only now and then escape a quota. It is open | LOG22 |
 | `project` | [LOG39](log39-quota-with-many-front-ends.md) | Beyond about 150 front-ends, a quota takes over 10 s to bite. It is open | LOG39 |
-| `project` | [ROOM8](room8-links-at-the-quota.md) | A project that was over its quota could go on making hard links | ROOM8 |
 | `project` | [SEXTANT3](sextant3-slow-put-refused-at-its-end.md) | Under a limit of bandwidth, a large PUT was refused at its end, and so was every retry. Part of it is open | SEXTANT3 |
 | `nfs` | [EDGE8](edge8-one-name-behind-a-balancer.md) | Behind a balancer, machines with one host name held the same exclusive lock | EDGE8 |
 | `nfs` | [EXPORT8](export8-truncation-skipped-behind-a-balancer.md) | Behind a balancer, `O_TRUNC` was skipped, and the old tail stayed | EXPORT8 |
@@ -107,7 +104,6 @@ CREATE1 has no entry, and is told in [that of its design](../design/creates-outs
 | `mount` | [PLUG4](plug4-open-file-changed-by-an-old-path.md) | With `dir-cache`, `truncate` by a path emptied a file in a renamed directory, if any program had that open. It was a gap in the fix of WEEK2 | WEEK2 |
 | `mount` | [PUB7](pub7-refused-writes-are-hidden.md) | With write-behind, a refused write showed as an early end of file, a hole or SIGBUS. Also PUB4 and LOG29 | PUB7 |
 | `mount` | [RECORD8](record8-link-waits-for-itself.md) | A `link` into a mount's top waited for itself for 10 s | RECORD8 |
-| `mount` | [SOCKET2](socket2-limit-fails-a-mounts-saves.md) | A low limit of bandwidth can make a native mount's saves fail with EIO. It is open | SOCKET2 |
 | `mount` | [TRIAL1](trial1-two-savers-of-one-file.md) | Programs that saved one file at once got EIO from a mount that could not trace them | TRIAL1 |
 | `mount` | [USER3](user3-position-after-an-append.md) | The file position after an append pointed at another machine's record | USER3 |
 | `mount` | [WEEK2](week2-changes-through-a-stale-path.md) | With `dir-cache`, writes and `rm -rf` went into a directory that another machine had renamed. Also LOG17 | WEEK2 |
@@ -406,6 +402,9 @@ These were fixed, or shown to be [beyond any server](../../docs/promises.md#what
 | [ADMIN4](admin4-file-leaves-its-project.md) | A file stopped counting when its name outside the project was renamed |
 | [ADMIN7](admin7-upload-before-its-project.md) | An upload that was begun before `project add` had no quota |
 | [AUDIT10](audit10-link-during-adoption.md) | While `project add` ran, a hard link within the tree failed with EXDEV |
+| [HOARD2, HOARD5, HOARD6](hoard2-number-of-files.md) | No quota limited the number of files, so one team could fill the metadata |
+| [HOARD4](hoard4-puts-that-have-not-ended.md) | PUTs that had not ended counted towards no quota |
+| [ROOM8](room8-links-at-the-quota.md) | A project that was over its quota could go on making hard links, and adding tags |
 | [AUDIT11](audit11-extend-after-a-move.md) | A file that was moved into a full project could be extended past its quota |
 | [BUCKET2 to BUCKET4](bucket2-limits-and-turns.md) | Parts escaped a limit of rate, and a limited project held up the listings and completions of others |
 | [FATHOM3](fathom3-truncating-create-at-the-quota.md) | At its project's quota, a CREATE that would truncate a file got `NFS3ERR_DQUOT` |
@@ -636,6 +635,7 @@ These were fixed, or shown to be [beyond any server](../../docs/promises.md#what
 | [RIM3](rim3-mount-through-a-tunnel.md) | A native mount could not be made through a tunnel |
 | [ROOM5, RECORD3](room5-limit-costs-a-mount-its-locks.md) | One project's limit of rate cost a mount its locks and open files in another |
 | [SHORT1](short1-two-truncations-wait-for-each-other.md) | Two mounts with unsaved stores shorten one file at once, and wait for each other |
+| [SOCKET2](socket2-limit-fails-a-mounts-saves.md) | A low limit of bandwidth could make a native mount's saves fail with EIO |
 | [SOCKET3](socket3-large-appends-tear-each-other.md) | With no fault, large appends from several native mounts tore each other, and got EIO. It was a gap in the fix of LIMIT9 |
 | [SPINDRIFT1](spindrift1-last-closes-start-processes.md) | Last closes on a native mount started processes without limit |
 | [SPRAY1](spray1-unlock-after-munmap.md) | Before Linux 6.6, an unlock after munmap did not wait for the pages |
@@ -751,7 +751,9 @@ These were fixed, or shown to be [beyond any server](../../docs/promises.md#what
 | [CI3](ci3-two-tests-failed-by-chance.md) | Two tests failed by chance |
 | [FREEZE1](freeze1-mount-tests-hang-as-a-whole.md) | The tests of the mount could hang as a whole, and Go's time-out with them |
 | [KNOWN13, MOUNT12](known13-the-cut-did-nothing.md) | The fault tests cut no front-end off |
+| [LOG14](log14-first-run-on-a-new-machine.md) | A run of three checkpoints passed its limit of 70 s. It was not seen again |
 | [LOG47](log47-review-of-loosened-tests.md) | A review of tests that earlier changes had loosened |
+| [Changed tests](review-of-changed-tests.md) | A review of those that changed after cb572c16 |
 | [LOG49](log49-commit-wait-unguarded.md) | No test failed without the commit wait |
 | [RACE2](race2-panics-went-unseen.md) | The fault tests passed while front-ends panicked |
 | [RACE3](race3-early-free-went-unseen.md) | No test noticed if a segment was let go before a file pointed into it |

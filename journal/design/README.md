@@ -21,11 +21,13 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [checkpoint-stall](checkpoint-stall.md) | What shortened the stall, and what did not |
 | [samples](samples.md) | What a warm read of 150 KB costs |
 | [sample-company](sample-company.md) | Small files wait for each other, and so lie on few strips |
+| [restacking](restacking.md) | Copying scattered samples into tall stripes in a lull; sparing a checkpoint that is being deleted |
 | [read-window](read-window.md) | Long reads in flight, by bandwidth and delay |
 | [passes-over-a-payload](passes-over-a-payload.md) | Stripes from their writers' own memory, and CRC and MD5 in vector code |
 | [read-cost](read-cost.md) | What a byte costs to read at 22+2: scattering, one sender, and why servers do not read drives |
 | [slow-drives](slow-drives.md) | Telling a slow drive from a busy one, and steering round it |
 | [hung-drives](hung-drives.md) | Going on without a hung drive or a dead enclosure within a second |
+| [crawling-disks](crawling-disks.md) | Avoiding an enclosure whose syncs take seconds, without the judge's patience |
 | [a-still-map](a-still-map.md) | Why uneven load changed the map, and a judge that waits for 8 s |
 | [slow-enclosures](slow-enclosures.md) | Telling a slow enclosure from a busy one, and going round it at no cost in redundancy; starved front-ends |
 | [shedding](shedding.md) | Moving clients off a front-end that is far behind, by loads in the heartbeats |
@@ -40,6 +42,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [placement-by-load](placement-by-load.md) | Resting an enclosure that cannot keep up, so that it does not set the pace of all |
 | [overload](overload.md) | Writes that queue for longer than their clients wait |
 | [stragglers](stragglers.md) | Pacing writes by the quickest links, against a deeper pipeline and narrower stripes |
+| [the-ramp](the-ramp.md) | Why a checkpoint took three seconds to reach its rate, and an earlier stretch of the gate |
 | [when-to-stretch](when-to-stretch.md) | A deep pipeline only where small requests pass its backlog; earlier rests, and fewer trials of a full link |
 | [when-to-clean](when-to-clean.md) | Cleaning waits for a lull in writes; what else crosses the links in a checkpoint |
 | [priority](priority.md) | A mark for all but bulk, and avoiding a server that crawls |
@@ -58,7 +61,9 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [fabric-transport](fabric-transport.md) | How bytes get from a front-end to a drive |
 | [map](map.md) | A Paxos register on passive witnesses, the policy, and sessions |
 | [change-marks](change-marks.md) | A diff that reads only what has changed, and cannot miss a change |
-| [replication](replication.md) | Copies of a project in any S3 store. Built and tested, but [only a patch](replication.patch) |
+| [replication](replication.md) | Copies of a project in any S3 store, and their restore |
+| [history](history.md) | A record of who ran each command, which never stops one |
+| [find](find.md) | Searching a tree in rounds that are sorted by inode |
 | [cuts](cuts.md) | The instant of a snapshot, made with two epochs and no coordinator |
 | [snapshots](snapshots.md) | Which versions snapshots and clones keep, who frees the rest, and how clients reach them |
 | [mutation](mutation.md) | One way to change names and extents, which no operation can go round |
@@ -138,13 +143,13 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [top](top.md) | Who is busy, over all front-ends, when they never talk to each other |
 | [fair-sharing](fair-sharing.md) | Turns by job on a busy front-end, and limits that hold over all of them |
 | [memory-of-limited-projects](memory-of-limited-projects.md) | A project at its limit gets only a part of each share, and every client's bound follows what is free |
-| [metadata-quotas](metadata-quotas.md) | Keeping one project from filling the metadata, by drawing records at random. It is only a patch |
+| [metadata-quotas](metadata-quotas.md) | Keeping one project from filling the metadata, by drawing records at random |
 | [upgrades](upgrades.md) | Why a protocol version only adds verbs, and formats change by features |
 | [format-floor](format-floor.md) | Retiring the features of 25d8cf4e: what is migrated, what is still read, and how nodes and pages can be replaced |
 | [capacity](capacity.md) | Counting only the space that can be written |
 | [rot](rot.md) | Why one bad block, or one foreign write, has a whole drive verified |
 | [many-processes](many-processes.md) | 152 processes on one machine, and a front-end's heap |
-| [unmeasured-switches](unmeasured-switches.md) | Why TLS for S3, a password for the dashboard and a mount's cache are off by default |
+| [unmeasured-switches](unmeasured-switches.md) | Why TLS for S3, a password for the dashboard, three options of exports and a mount's cache are off by default |
 
 | Checking it | |
 |---|---|
