@@ -41,7 +41,7 @@ func TestTheModelFindsThatPipelinedUpdatesNeedADrivesMemory(t *testing.T) {
 }
 
 func TestRandomWalksWithPipelinedUpdates(t *testing.T) {
-	testtier.Heavy(t)
+	testtier.Long(t)
 	walkThroughEach(t, map[string]string{
 		"sketched":    fmt.Sprintf("5>shared:ppt,pu0,1sp,pm2:%s:%d:60", strings.Repeat("*LLF,", 6), maxStrays),
 		"real policy": fmt.Sprintf("5>map/shared:ppt,pu0,1sp,pr2:%s:%d:120", strings.Repeat("OOIIYWDNFSPKJHUBERGZL,", 12), maxStrays),
