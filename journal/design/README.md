@@ -33,6 +33,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [shedding](shedding.md) | Moving clients off a front-end that is far behind, by loads in the heartbeats |
 | [whose-wait](whose-wait.md) | Telling a slow front-end from slow clients, and two ways of shedding that were defaults for a while |
 | [least-backlog](least-backlog.md) | How a mount chooses the front-end of each transfer, and withdraws those that are stuck |
+| [standing-aside](standing-aside.md) | A starved front-end keeps clients away beforehand; why equal ones shed; a safe hand-over of addresses |
 | [shedding-on-trial](shedding-on-trial.md) | Which real clients shedding broke, and which it did not |
 | [spare-width](spare-width.md) | Space against the bytes that are rewritten when one of few enclosures is lost |
 | [columns](columns.md) | Each stripe skips the enclosures that have a backlog; its rules of safety; stand-ins, which lost |
@@ -132,6 +133,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [walking-without-leases](walking-without-leases.md) | What a path must cost a mount that cannot trust its clock, and a cheaper lookup before a create |
 | [one-question-for-a-path](one-question-for-a-path.md) | How a mount asks once for a whole path, with no clock and no old answer |
 | [creates-outside-the-lock](creates-outside-the-lock.md) | How a mount's threads change one directory side by side |
+| [cost-of-a-request](cost-of-a-request.md) | Where a mount's CPU went, and why it has a loop of its own and few processors |
 | [cliffs-of-the-mount](cliffs-of-the-mount.md) | Work whose cost on a mount grew with something that should not matter |
 | [small-files-on-the-mount](small-files-on-the-mount.md) | The fewest calls that keep a mount current, and choosing a front-end by lane |
 | [mount](mount.md) | A native client: what it keeps, and when a change may go to another front-end |
