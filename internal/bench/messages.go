@@ -11,40 +11,42 @@ import (
 
 const (
 	messagesMetric = "shoal_fabric_messages_total"
+	sharedMetric   = "shoal_fs_shared_read_bytes_total"
 	scrapeTimeout  = 2 * time.Second
 	scrapeDepth    = 16
 )
 
-// countMessages returns a function that says how many messages the front-ends have sent to the
-// enclosures since. It says 0 if the cluster is not here, or a front-end does not tell.
-func (n *localNodes) countMessages(ctx context.Context) (since func() int64) {
-	before := n.messages(ctx)
+// count returns a function that says by how much one of the front-ends' counters has
+// grown since. It says 0 if the cluster is not here, or a front-end does not tell.
+func (n *localNodes) count(ctx context.Context, counter string) (since func() int64) {
+	before, isKnown := n.total(ctx, counter)
 	return func() int64 {
-		if before == 0 {
+		if !isKnown {
 			return 0
 		}
-		return max(0, n.messages(ctx)-before)
+		after, _ := n.total(ctx, counter)
+		return max(0, after-before)
 	}
 }
 
-func (n *localNodes) messages(ctx context.Context) int64 {
+func (n *localNodes) total(ctx context.Context, counter string) (_ int64, isKnown bool) {
 	if n == nil {
-		return 0
+		return 0, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
 	var total atomic.Int64
 	err := parallel.Each(n.admins, scrapeDepth, func(admin string) error {
 		families, err := usage.Scrape(ctx, admin)
-		for _, metric := range families[messagesMetric].GetMetric() {
+		for _, metric := range families[counter].GetMetric() {
 			total.Add(int64(metric.GetCounter().GetValue()))
 		}
 		return err
 	})
 	if err != nil {
-		return 0
+		return 0, false
 	}
-	return total.Load()
+	return total.Load(), true
 }
 
 // reportCost adds to the summary what one operation of a phase cost the cluster, if that is known.

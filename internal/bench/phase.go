@@ -142,7 +142,7 @@ func (r *run) phase(ctx context.Context, j job, work func(*worker) error) (Phase
 	}
 	messages := func() int64 { return 0 }
 	if j.costAs != "" {
-		messages = r.nodes.countMessages(ctx)
+		messages = r.nodes.count(ctx, messagesMetric)
 	}
 	clusterBefore := r.nodes.used()
 	m, start, cpuStart := new(meter), time.Now(), cpuTime()

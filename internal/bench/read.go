@@ -46,6 +46,7 @@ func (l *Read) run(ctx context.Context, r *run) error {
 		return err
 	}
 	for _, pattern := range l.Patterns {
+		sharedSince := r.nodes.count(ctx, sharedMetric)
 		phase, err := l.measure(ctx, r, c, pattern)
 		if err != nil {
 			return err
@@ -53,6 +54,10 @@ func (l *Read) run(ctx context.Context, r *run) error {
 		r.result.headline(pattern, "%.0f MB/s, %.0f reads/s, p99 %.1f ms", r.result.figure(pattern+"_mb_per_s", phase.MBPerSecond),
 			phase.OpsPerSecond, r.result.figure(pattern+"_p99_ms", phase.Latency.P99))
 		r.result.reportCPU(pattern, phase)
+		if shared := sharedSince(); shared > 0 {
+			share := r.result.figure(pattern+"_from_memory", ratio(float64(shared), float64(phase.Bytes)))
+			r.result.headline(pattern+" fetches", "%.0f%% of the bytes came from another reader's", 100*share)
+		}
 	}
 	return c.verifyListings(ctx, r)
 }

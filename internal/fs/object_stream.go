@@ -204,7 +204,11 @@ func (b *Body) fetch(offset int64, t admit.Turn) *fetch {
 }
 
 func (b *Body) read(offset int64, into []byte) error {
-	err := b.f.fill(b.ctx, b.Extents, offset, into)
+	isPopular := b.isPopular
+	if offset > b.start { // The first block was counted when it was mapped.
+		isPopular = b.f.popularFiles.Note(uint64(b.Ino), b.Size, offset, offset+int64(len(into)))
+	}
+	err := b.f.fill(b.ctx, b.Extents, isPopular, offset, into)
 	if !errors.Is(err, stripe.ErrGone) {
 		return err
 	}

@@ -1,10 +1,10 @@
 package admit
 
-// The constants of this package suit a front-end whose requests may hold baseMemory.
+// The constants of this package suit a front-end whose requests may hold BaseMemory.
 // With more or less than that, its bounds are in proportion.
-const baseMemory = 512 << 20
+const BaseMemory = 512 << 20
 
-func scaled(bound int, memory int64) int { return int(float64(bound) * float64(memory) / baseMemory) }
+func scaled(bound int, memory int64) int { return int(float64(bound) * float64(memory) / BaseMemory) }
 
 // UseMemory sizes the gate for a front-end whose requests may hold so many bytes.
 func (g *Gate) UseMemory(bytes int64) {
