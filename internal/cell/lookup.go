@@ -43,10 +43,15 @@ type lookup struct {
 // mayLookUp reports whether lookups can serve the quick reads of a group.
 func (s *Store) mayLookUp(g group) bool { return s.session.MayAsk(g.m) && !g.Short() }
 
+// isProvenBy reports whether a hint, which may be nil, is of a version that was complete in the present configuration.
+func (g group) isProvenBy(hint *Page) bool {
+	return hint != nil && hint.config == g.Config && hint.image.isVersion()
+}
+
 func (s *Store) newLookup(g group) *lookup {
 	readsTotal.Inc()
 	l := &lookup{group: g, hint: s.Hint(g.addr)}
-	l.isWarm = l.hint != nil && l.hint.config == g.Config && l.hint.image.isVersion()
+	l.isWarm = g.isProvenBy(l.hint)
 	l.isHard = s.notes.areUnlikely(l)
 	return l
 }

@@ -45,7 +45,7 @@ func (v *View) Confirms(guess *View) bool {
 		return false
 	}
 	for _, hint := range guess.leaves {
-		if i, held := v.search(hint.Low()); !held || !v.leaves[i-1].Is(hint) {
+		if i, held := v.search(hint.Low()); !held || !v.leaves[i-1].Is(hint.Leaf) {
 			return false
 		}
 	}

@@ -2,8 +2,11 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"encoding/binary"
 	"slices"
+	"sort"
 
 	"shoal/internal/tree"
 )
@@ -14,8 +17,40 @@ type View struct {
 	db     *DB
 	ctx    context.Context
 	past   past
-	leaves []tree.Leaf // by Low
-	guess  *guess      // or nil, unless it reads only hints
+	leaves []viewedLeaf // by Low
+	guess  *guess       // or nil, unless it reads only hints
+}
+
+// A viewedLeaf has the start of its Low at hand. A search would otherwise touch the memory of a dozen pages.
+type viewedLeaf struct {
+	tree.Leaf
+	start keyStart
+}
+
+func viewed(leaf tree.Leaf) viewedLeaf { return viewedLeaf{leaf, startOf(leaf.Low())} }
+
+// A keyStart is the first 16 bytes of a key, padded with zeros.
+type keyStart struct{ first, second uint64 }
+
+func startOf(key []byte) keyStart {
+	var padded [16]byte
+	copy(padded[:], key)
+	return keyStart{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}
+}
+
+// compare agrees with the order of the whole keys, unless it returns 0.
+func (s keyStart) compare(o keyStart) int {
+	if s.first != o.first {
+		return cmp.Compare(s.first, o.first)
+	}
+	return cmp.Compare(s.second, o.second)
+}
+
+func compareLows(a, b viewedLeaf) int {
+	if order := a.start.compare(b.start); order != 0 {
+		return order
+	}
+	return bytes.Compare(a.Low(), b.Low())
 }
 
 // maxViewLeaves bounds the leaves that a view keeps, beyond those of one call of
@@ -35,7 +70,7 @@ func (v *View) Forget() { v.leaves = nil }
 // ForgetAllBut is Forget, but keeps the leaf that covers key. What is read from now on is no older than that.
 func (v *View) ForgetAllBut(key []byte) {
 	if i, held := v.search(key); held {
-		v.leaves = []tree.Leaf{v.leaves[i-1]}
+		v.leaves = []viewedLeaf{v.leaves[i-1]}
 	} else {
 		v.Forget()
 	}
@@ -76,8 +111,11 @@ func (v *View) Prefetch(keys [][]byte) error {
 	if err != nil {
 		return err
 	}
-	v.leaves = append(v.leaves, leaves...)
-	slices.SortStableFunc(v.leaves, func(a, b tree.Leaf) int { return bytes.Compare(a.Low(), b.Low()) })
+	v.leaves = slices.Grow(v.leaves, len(leaves))
+	for _, leaf := range leaves {
+		v.leaves = append(v.leaves, viewed(leaf))
+	}
+	slices.SortStableFunc(v.leaves, compareLows)
 	return nil
 }
 
@@ -94,18 +132,19 @@ func (v *View) prefetchPast(keys [][]byte) error {
 // search returns the position after the last leaf that starts at or below key,
 // and whether that leaf covers it.
 func (v *View) search(key []byte) (int, bool) {
-	i, _ := slices.BinarySearchFunc(v.leaves, key, func(l tree.Leaf, key []byte) int {
-		if bytes.Compare(l.Low(), key) <= 0 {
-			return -1
+	start := startOf(key)
+	i := sort.Search(len(v.leaves), func(i int) bool {
+		if order := v.leaves[i].start.compare(start); order != 0 {
+			return order > 0
 		}
-		return 1
+		return bytes.Compare(v.leaves[i].Low(), key) > 0
 	})
 	return i, i > 0 && v.leaves[i-1].Covers(key)
 }
 
 func (v *View) leaf(key []byte) (tree.Leaf, error) {
 	if i, held := v.search(key); held {
-		return v.leaves[i-1], nil
+		return v.leaves[i-1].Leaf, nil
 	}
 	var leaf tree.Leaf
 	var err error
@@ -117,7 +156,7 @@ func (v *View) leaf(key []byte) (tree.Leaf, error) {
 	if err == nil {
 		v.makeRoom()
 		i, _ := v.search(leaf.Low())
-		v.leaves = slices.Insert(v.leaves, i, leaf)
+		v.leaves = slices.Insert(v.leaves, i, viewed(leaf))
 	}
 	return leaf, err
 }

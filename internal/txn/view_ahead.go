@@ -110,7 +110,7 @@ func (v *View) WouldRead(key []byte) bool { return v.guess == nil && !v.isPast(k
 // NextWithin returns where a range goes on in another leaf, if its first leaf is held and has at most n of its records.
 func (v *View) NextWithin(r Range, n int) []byte {
 	i, held := v.search(r.From)
-	if !held || reaches(v.leaves[i-1], r.To) {
+	if !held || reaches(v.leaves[i-1].Leaf, r.To) {
 		return nil
 	}
 	leaf := v.leaves[i-1]
