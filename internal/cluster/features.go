@@ -57,6 +57,10 @@ const WorkLists Feature = "work-lists"
 // newFeatures says when it is off. See journal/design/jobs.md, which has what it gains.
 const Jobs Feature = "jobs"
 
+// SortedUploads keeps multipart uploads in the order of their keys, so that a page of their listing need not read them all.
+// newFeatures says when it is off. See journal/design/sorted-uploads.md, which has what it gains.
+const SortedUploads Feature = "sorted-uploads"
+
 // newFeatures lists those that this build can do without, the oldest first. Add each at the end.
 //
 // An upgraded cluster has them off, so that its nodes can go back to the last release. Each one's comment
@@ -72,6 +76,7 @@ var newFeatures = []Feature{
 	ChangeMarks,
 	WorkLists,
 	Jobs,
+	SortedUploads,
 }
 
 // knownFeatures only grows, so its length is all that a session need tell the others.

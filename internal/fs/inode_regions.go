@@ -32,9 +32,9 @@ func (f *FS) declareRegions() {
 		MoveCut: beforeChunk,
 	})
 	f.db.Declare(keyspace.Uploads, txn.Region{
-		Boundaries: func() [][]byte { return [][]byte{uploadShardKey(id)} },
+		Boundaries: func() [][]byte { return [][]byte{schema.UploadShardKey(id)} },
 		Keeps: func(m *cluster.Map, low []byte) bool {
-			return slices.ContainsFunc(m.Sessions, func(s cluster.SessionInfo) bool { return bytes.Equal(uploadShardKey(s.ID), low) })
+			return slices.ContainsFunc(m.Sessions, func(s cluster.SessionInfo) bool { return bytes.Equal(schema.UploadShardKey(s.ID), low) })
 		},
 	})
 	f.db.Declare(keyspace.Lingering, txn.Region{

@@ -205,6 +205,6 @@ func (f *FS) ExpireUploads(ctx context.Context, by Setting, isDue func(Upload) b
 		if !isDue(u) {
 			return nil
 		}
-		return ignoring(f.abortIf(ctx, by.Bucket, u.ID, by.requireInForce), ErrNoUpload)
+		return ignoring(f.abortIf(ctx, by.Bucket, u, by.requireInForce), ErrNoUpload)
 	})
 }

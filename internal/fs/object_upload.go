@@ -3,14 +3,12 @@ package fs
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"slices"
 
 	"shoal/internal/cluster"
 	"shoal/internal/codec"
 	"shoal/internal/fs/schema"
-	"shoal/internal/keyspace"
 	"shoal/internal/txn"
 )
 
@@ -23,47 +21,14 @@ import (
 // memory of whatever reads all the parts of an upload.
 const MaxParts = 10_000
 
-// Uploads are sharded by the session that started them, so that when every rank of
-// a job starts one in the same bucket, each session has a leaf to itself.
-const (
-	uploadShards = 256
-)
-
-func uploadShardKey(s cluster.SessionID) codec.Writer {
-	return codec.Writer{keyspace.Uploads, byte(s % uploadShards)}
-}
-
-func uploadKey(bucket, id Ino) []byte {
-	return uploadShardKey(id.Session()).Word(uint64(bucket)).Word(uint64(id))
-}
-
-func parseUploadKey(key []byte) (bucket, id Ino) {
-	return Ino(binary.BigEndian.Uint64(key[2:])), Ino(binary.BigEndian.Uint64(key[10:]))
-}
-
-// scanUploads visits a bucket's uploads, until visit fails.
-func (f *FS) scanUploads(ctx context.Context, bucket Ino, visit func(Upload) error) error {
-	starts := make([][]byte, uploadShards)
-	for shard := range starts {
-		starts[shard] = uploadShardKey(cluster.SessionID(shard)).Word(uint64(bucket))
-	}
-	view := f.db.View(ctx)
-	err := view.Prefetch(starts)
-	var failure error
-	for i := 0; i < len(starts) && err == nil && failure == nil; i++ {
-		err = view.Scan(starts[i], keyspace.End(starts[i]), func(key, value []byte) bool {
-			_, id := parseUploadKey(key)
-			failure = visit(decodeUpload(id, value))
-			return failure == nil
-		})
-	}
-	return translate(cmp.Or(err, failure))
-}
-
-func decodeUpload(id Ino, value []byte) Upload {
+// decodeUpload takes an upload's record.
+func decodeUpload(key, value []byte) Upload {
 	r := codec.NewReader(value)
-	return schema.ReadUpload(&r, id)
+	return schema.ReadUpload(&r, key)
 }
+
+// uploadKeyOf returns the key of the record that names an unfinished upload's inode.
+func uploadKeyOf(n *schema.Inode) []byte { return schema.UploadKey(n.Parent, n.Ino, string(n.Name)) }
 
 func decodePart(value []byte) Part {
 	r := codec.NewReader(value)
@@ -83,6 +48,9 @@ func (f *FS) StartUpload(ctx context.Context, c Caller, bucket, key string, meta
 	b := &pendingInode{ino: f.newIno(Regular)}
 	defer f.abandon(b)
 	u := Upload{ID: b.ino, Key: key, UID: c.UID, Started: f.now(), Meta: meta}
+	if f.session.Map().Has(cluster.SortedUploads) {
+		u.SortKey = schema.SortKeyOfUpload(key)
+	}
 	err = f.run(ctx, func(tx *txn.Tx) error {
 		t, err := f.follow(ctx, tx, &c, p)
 		if err != nil {
@@ -99,9 +67,10 @@ func (f *FS) StartUpload(ctx context.Context, c Caller, bucket, key string, meta
 			tx.Refuse(f.withinPendingQuota(ctx, Root, dir.Ino))
 		}
 		n := schema.Inode{Attr: Attr{Ino: b.ino, Kind: Regular, UID: c.UID, Project: dir.Project}, Flags: schema.IsUpload, Parent: t.dirs[1]}
+		n.Name = []byte(u.SortKey)
 		b.with = n.SetBlob(meta)
 		f.prepare(ctx, tx, b, &n)
-		tx.Put(uploadKey(n.Parent, b.ino), u.Encode())
+		tx.Put(uploadKeyOf(&n), u.Encode())
 		return nil
 	})
 	b.named = err == nil
@@ -150,8 +119,13 @@ func (f *FS) findUpload(ctx context.Context, c Caller, bucket, key string, id In
 			return err
 		}
 		tx.LeaveNoTrace() // An upload that is missing will never be there.
-		value := tx.Get(uploadKey(t.last(), id))
-		switch u = decodeUpload(id, value); {
+		recordKey := schema.UploadKey(t.last(), id, schema.SortKeyOfUpload(key))
+		value := tx.Get(recordKey)
+		if value == nil {
+			recordKey = schema.UploadKey(t.last(), id, "")
+			value = tx.Get(recordKey)
+		}
+		switch u = decodeUpload(recordKey, value); {
 		case value == nil || u.Key != key:
 			return ErrNoUpload
 		case c.UID != 0 && c.UID != u.UID:
@@ -173,28 +147,9 @@ func (f *FS) Upload(ctx context.Context, c Caller, bucket, key string, id Ino) (
 	return u, err
 }
 
-// Uploads visits the uploads in a bucket that c may use, in no useful order.
-// Those of others are left out, since their keys may lie in private directories.
-func (f *FS) Uploads(ctx context.Context, c Caller, bucket string, visit func(Upload)) error {
-	ino, err := f.findBucket(ctx, c, bucket)
-	if err != nil {
-		return err
-	}
-	n, err := f.readInode(ctx, ino)
-	if err = cmp.Or(err, c.mayUseDir(&n, MayRead|MayExecute)); err != nil {
-		return err
-	}
-	return f.scanUploads(ctx, ino, func(u Upload) error {
-		if c.UID == 0 || c.UID == u.UID {
-			visit(u)
-		}
-		return nil
-	})
-}
-
 // abortAll aborts the uploads of a bucket that has been removed.
 func (f *FS) abortAll(ctx context.Context, bucket Ino) error {
-	return f.scanUploads(ctx, bucket, func(u Upload) error { return ignoring(f.abort(ctx, bucket, u.ID), ErrNoUpload) })
+	return f.scanUploads(ctx, bucket, func(u Upload) error { return ignoring(f.abort(ctx, bucket, u), ErrNoUpload) })
 }
 
 // uploadEdit is inodeEdit for an upload that must still be in progress.
@@ -302,32 +257,32 @@ func (f *FS) scanParts(ctx context.Context, ino Ino, kind byte) (parts []Part, e
 // AbortUpload drops an upload and its parts.
 func (f *FS) AbortUpload(ctx context.Context, c Caller, bucket, key string, id Ino) error {
 	ctx = f.begin(ctx, c)
-	_, n, err := f.findUpload(ctx, c, bucket, key, id)
+	u, n, err := f.findUpload(ctx, c, bucket, key, id)
 	if err != nil {
 		return err
 	}
-	return f.abort(ctx, n.Parent, id)
+	return f.abort(ctx, n.Parent, u)
 }
 
-func (f *FS) abort(ctx context.Context, bucket, id Ino) error {
-	return f.abortIf(ctx, bucket, id, func(*txn.Tx) error { return nil })
+func (f *FS) abort(ctx context.Context, bucket Ino, u Upload) error {
+	return f.abortIf(ctx, bucket, u, func(*txn.Tx) error { return nil })
 }
 
-func (f *FS) abortIf(ctx context.Context, bucket, id Ino, guard func(*txn.Tx) error) error {
+func (f *FS) abortIf(ctx context.Context, bucket Ino, u Upload, guard func(*txn.Tx) error) error {
 	m := f.newMutation(ctx, Caller{})
 	err := m.runDelete(func() error {
 		if err := guard(m.Tx); err != nil {
 			return err
 		}
-		m.Put(uploadKey(bucket, id), nil)
-		m.Edit(id.Key(), uploadEdit(id, func(u *schema.Inode) error {
-			u.Ino = 0
+		m.Put(schema.UploadKey(bucket, u.ID, u.SortKey), nil)
+		m.Edit(u.ID.Key(), uploadEdit(u.ID, func(n *schema.Inode) error {
+			n.Ino = 0
 			return nil
 		}))
 		return nil
 	})
 	if err == nil {
-		f.reap(garbage{records: id})
+		f.reap(garbage{records: u.ID})
 	}
 	return err
 }
@@ -415,12 +370,13 @@ func (f *FS) complete(ctx context.Context, c Caller, bucket, key string, id Ino,
 	}
 
 	o, err := f.put(ctx, c, p, b, content, cond, nil, func(tx *txn.Tx) error {
-		tx.Put(uploadKey(upload.Parent, id), nil)
+		tx.Put(schema.UploadKey(upload.Parent, id, u.SortKey), nil)
 		tx.Edit(id.Key(), uploadEdit(id, func(u *schema.Inode) error {
 			if u.UploadVersion() != upload.UploadVersion() {
 				return errPartsChanged
 			}
 			u.Flags, u.Parent = u.Flags&^schema.Unclaimed|schema.Completed, b.ino
+			u.Name = nil
 			return nil
 		}))
 		return nil

@@ -84,7 +84,7 @@ func TestListingsKeepSecrets(t *testing.T) {
 			page, _, err := s.a.List(s.Context(), c, bucket, fs.Query{Limit: 10})
 			s.Must(err)
 			sawUpload := false
-			s.Must(s.a.Uploads(s.Context(), c, bucket, func(fs.Upload) { sawUpload = true }))
+			s.Must(s.a.Uploads(s.Context(), c, bucket, nil, func(fs.Upload) { sawUpload = true }))
 			if sawTag := page[0].Object.Tag != nil; sawTag != entitled || sawUpload != entitled {
 				s.Errorf("user %d sees the tag: %v, and the upload: %v", c.UID, sawTag, sawUpload)
 			}

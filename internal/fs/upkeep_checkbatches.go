@@ -168,13 +168,13 @@ func (c *Census) noteKeptName(kept schema.Inode, wanted map[Ino]bool) {
 
 // findUploadsName has an unfinished upload go by its bucket and its key.
 func (f *FS) findUploadsName(ctx context.Context, c *Census, n schema.Inode) error {
-	value, err := f.db.Get(ctx, uploadKey(n.Parent, n.Ino))
+	value, err := f.db.Get(ctx, uploadKeyOf(&n))
 	if err != nil && !errors.Is(err, txn.ErrDamaged) && !errors.Is(err, txn.ErrMalformed) {
 		return err
 	}
 	if value != nil {
 		c.tally(n.Ino).parent = n.Parent
-		c.uploads[n.Ino] = decodeUpload(n.Ino, value)
+		c.uploads[n.Ino] = decodeUpload(uploadKeyOf(&n), value)
 	}
 	return nil
 }

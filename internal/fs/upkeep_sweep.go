@@ -365,7 +365,7 @@ func (f *FS) hasFirstName(ctx context.Context, n *schema.Inode, get func(context
 	case n.Parent == 0: // a draft
 		return false, nil
 	case n.Is(schema.IsUpload):
-		value, err := get(ctx, uploadKey(n.Parent, n.Ino))
+		value, err := get(ctx, uploadKeyOf(n))
 		return value != nil, err
 	case n.Is(schema.IsPart):
 		value, err := get(ctx, n.Name)
@@ -390,10 +390,10 @@ func (f *FS) settled(ctx context.Context, key []byte) (value []byte, err error) 
 }
 
 func (f *FS) sweepUpload(ctx context.Context, r txn.Record, now Time) error {
-	bucket, id := parseUploadKey(r.Key)
+	bucket, u := schema.BucketOfUpload(r.Key), decodeUpload(r.Key, r.Value)
 	value, err := f.db.Get(ctx, bucket.Key())
-	if err != nil || value != nil && now-decodeUpload(id, r.Value).Started < UploadLifetime {
+	if err != nil || value != nil && now-u.Started < UploadLifetime {
 		return err
 	}
-	return ignoring(f.abort(txn.WithoutRequest(ctx), bucket, id), ErrNoUpload)
+	return ignoring(f.abort(txn.WithoutRequest(ctx), bucket, u), ErrNoUpload)
 }

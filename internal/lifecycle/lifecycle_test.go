@@ -171,7 +171,7 @@ func TestAbandonedUploadsAreAborted(t *testing.T) {
 		for days, want := range []int{2, 2, 1} {
 			s.Must(s.walk(s.Frontend, time.Duration(days)*day))
 			left := 0
-			s.Must(s.Uploads(s.Context(), fs.Caller{}, bucket, func(fs.Upload) { left++ }))
+			s.Must(s.Uploads(s.Context(), fs.Caller{}, bucket, nil, func(fs.Upload) { left++ }))
 			if left != want {
 				t.Errorf("after %d days %d uploads are left, want %d", days, left, want)
 			}

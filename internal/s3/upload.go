@@ -242,10 +242,9 @@ func (r *request) listUploads() error {
 	q.After = r.query.Get("key-marker")
 	afterID := r.query.Get("upload-id-marker")
 	selected := uploadPage{Query: q, afterID: afterID}
-	if err := r.fs.Uploads(r.ctx, r.caller, r.bucket, selected.consider); err != nil {
+	if err := r.fs.Uploads(r.ctx, r.caller, r.bucket, selected.seek, selected.consider); err != nil {
 		return err
 	}
-	selected.trim()
 	page, more := firstOf(selected.uploads, q.Limit)
 	if more {
 		if page, err = endOnExactName(d, page, func(u listedUpload) string { return u.Key }); err != nil {
@@ -280,36 +279,55 @@ func (r *request) listUploads() error {
 	return r.reply(d)
 }
 
-// An uploadPage picks the first uploads that a query selects, and one more, from
-// any number that come in any order. It holds about two pages at most.
+// An uploadPage picks the first uploads that a query selects, and one more, from any number that come in any order.
 type uploadPage struct {
 	fs.Query
 	// Uploads to the key After count if their ids follow afterID.
 	afterID string
-	uploads []listedUpload
+	uploads []listedUpload // in order
+}
+
+func compareUploads(a, b listedUpload) int {
+	return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.id, b.id))
+}
+
+// commonPrefix returns the one that stands for a key under the query's prefix, if any does.
+func (p *uploadPage) commonPrefix(key string) (_ listedUpload, isFound bool) {
+	stem, _, isFound := strings.Cut(key[len(p.Prefix):], p.Delimiter)
+	return listedUpload{Upload: fs.Upload{Key: p.Prefix + stem + p.Delimiter}}, isFound && p.Delimiter != ""
 }
 
 func (p *uploadPage) consider(u fs.Upload) {
-	rest, ok := strings.CutPrefix(u.Key, p.Prefix)
-	if !ok {
+	if !strings.HasPrefix(u.Key, p.Prefix) {
 		return
 	}
-	entry := listedUpload{u, u.Name()}
-	if i := strings.Index(rest, p.Delimiter); i >= 0 && p.Delimiter != "" {
-		entry = listedUpload{Upload: fs.Upload{Key: p.Prefix + rest[:i] + p.Delimiter}}
+	entry, isCommon := p.commonPrefix(u.Key)
+	if !isCommon {
+		entry = listedUpload{u, u.Name()}
 	}
-	if entry.Key > p.After || (entry.Key == p.After && p.afterID != "" && entry.id > p.afterID) {
-		p.uploads = append(p.uploads, entry)
-	}
-	if len(p.uploads) > 2*(p.Limit+1) {
-		p.trim()
+	followsMarker := entry.Key > p.After || (entry.Key == p.After && p.afterID != "" && entry.id > p.afterID)
+	if at, isThere := slices.BinarySearchFunc(p.uploads, entry, compareUploads); followsMarker && !isThere {
+		p.uploads = slices.Insert(p.uploads, at, entry)
+		p.uploads = p.uploads[:min(len(p.uploads), p.Limit+1)]
 	}
 }
 
-// trim sorts the uploads, and drops those that cannot be on the page.
-func (p *uploadPage) trim() {
-	order := func(a, b listedUpload) int { return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.id, b.id)) }
-	slices.SortFunc(p.uploads, order)
-	p.uploads = slices.CompactFunc(p.uploads, func(a, b listedUpload) bool { return order(a, b) == 0 })
-	p.uploads = p.uploads[:min(len(p.uploads), p.Limit+1)]
+// afterAnyKey, added to a prefix, comes after all the keys that have that.
+var afterAnyKey = strings.Repeat("\xff", fs.MaxKey)
+
+// seek is an fs.UploadSeeker.
+func (p *uploadPage) seek(key string) (next string, isAnyWanted bool) {
+	key = max(key, p.Prefix, p.After)
+	if !strings.HasPrefix(key, p.Prefix) {
+		return "", false
+	}
+	entry, isCommon := p.commonPrefix(key)
+	if !isCommon {
+		entry.Key = key
+	}
+	at, isThere := slices.BinarySearchFunc(p.uploads, entry, compareUploads)
+	if isCommon && (isThere || entry.Key <= p.After) {
+		return entry.Key + afterAnyKey, true
+	}
+	return key, at <= p.Limit
 }

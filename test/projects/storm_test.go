@@ -76,7 +76,7 @@ func storm(w *stack.World, seed uint64) {
 	for _, top := range []string{"/p", "/q"} {
 		want := l.trueUsage(top)
 		bucket, _ := bucketAndKey(top)
-		l.Must(l.b.Uploads(l.Context(), root, bucket, func(u fs.Upload) {
+		l.Must(l.b.Uploads(l.Context(), root, bucket, nil, func(u fs.Upload) {
 			// An upload that began before its project is not counted until it is complete.
 			if attr, err := l.b.GetAttr(l.Context(), u.ID); err == nil && attr.Project != 0 {
 				parts, err := l.b.Parts(l.Context(), root, bucket, u.Key, u.ID)

@@ -115,7 +115,7 @@ func (w *world) observe(f *frontend, since fs.Time) outcome {
 // that request makes a new one, and nobody has learned its id.
 func (w *world) observeUploads(f *frontend, bucket string, into facts) {
 	var uploads []fs.Upload
-	w.Must(f.Uploads(w.Context(), fs.Caller{}, bucket, func(u fs.Upload) { uploads = append(uploads, u) }))
+	w.Must(f.Uploads(w.Context(), fs.Caller{}, bucket, nil, func(u fs.Upload) { uploads = append(uploads, u) }))
 	for _, listed := range uploads {
 		upload, err := f.Upload(w.Context(), fs.Caller{}, bucket, listed.Key, listed.ID)
 		w.Must(err)

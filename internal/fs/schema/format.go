@@ -11,8 +11,10 @@ import (
 func CheckRecord(key, value []byte) error {
 	r := codec.NewReader(value)
 	if key[0] == keyspace.Uploads {
-		ReadUpload(&r, 0)
-		r.Require(len(key) == uploadKeySize)
+		if !isUploadKey(key) {
+			return txn.ErrMalformed
+		}
+		ReadUpload(&r, key)
 		return r.End()
 	}
 	if len(key) < InodeKeySize || (key[0] == keyspace.Lanes && len(key) <= LaneKeySize) {

@@ -2,9 +2,15 @@ package schema
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"slices"
+	"strings"
 
+	"shoal/internal/cluster"
 	"shoal/internal/codec"
+	"shoal/internal/keyspace"
+	"shoal/internal/txn"
 )
 
 // An Upload is a multipart upload in progress.
@@ -14,20 +20,76 @@ type Upload struct {
 	UID     uint32
 	Started Time
 	Meta    []byte // not in listings
+	// SortKey is the start of Key, or empty if it was begun without the feature SortedUploads. It is the Name of its inode too.
+	SortKey string
 }
 
 // Name is what clients call an upload: its start, then its inode, in hex. Names therefore
 // sort by age, and a listing can resume after an upload that no longer exists.
 func (u Upload) Name() string { return fmt.Sprintf("%016x%016x", uint64(u.Started), uint64(u.ID)) }
 
-const uploadKeySize = 1 + 1 + 8 + 8
+// Uploads are sharded by the session that started them, so that when every rank of a job starts one in the
+// same bucket, each session has a leaf to itself. Within a shard they are in order, so a listing can seek.
+//
+//	| 'u' | shard | bucket | id |
+//	| 'u' | shard | bucket | sortedMark | sort key | 0 | id |
+const (
+	UploadShards = 256
+	// sortedMark comes after every id.
+	sortedMark = "\xff\xff\xff\xff\xff\xff\xff\xff"
+	// maxSortKey keeps a record's key, and the inode, no longer than those of a file with the longest name.
+	maxSortKey = 232
+
+	uploadPrefixSize = 1 + 1 + 8
+	uploadIDSize     = 8
+)
+
+// SortKeyOfUpload cuts a key short if need be.
+func SortKeyOfUpload(key string) string { return key[:min(len(key), maxSortKey)] }
+
+func UploadShardKey(s cluster.SessionID) codec.Writer {
+	return codec.Writer{keyspace.Uploads, byte(s % UploadShards)}
+}
+
+// UploadRanges returns a bucket's uploads in a session's shard: those without a sort key, and those from the given one on.
+func UploadRanges(s cluster.SessionID, bucket Ino, sortKey string) (unsorted, sorted txn.Range) {
+	prefix := UploadShardKey(s).Word(uint64(bucket))
+	mark := slices.Concat(prefix, []byte(sortedMark))
+	return txn.Range{From: prefix, To: mark}, txn.Range{From: slices.Concat(mark, []byte(sortKey)), To: keyspace.End(prefix)}
+}
+
+func UploadKey(bucket, id Ino, sortKey string) []byte {
+	key := UploadShardKey(id.Session()).Word(uint64(bucket))
+	if sortKey != "" {
+		key = append(key, sortedMark+sortKey+"\x00"...)
+	}
+	return key.Word(uint64(id))
+}
+
+func isUploadKey(key []byte) bool {
+	if len(key) < uploadPrefixSize+uploadIDSize {
+		return false
+	}
+	middle := middleOfUploadKey(key)
+	return middle == "" || len(middle) > len(sortedMark)+1 && strings.HasPrefix(middle, sortedMark) && strings.HasSuffix(middle, "\x00")
+}
+
+func middleOfUploadKey(key []byte) string {
+	return string(key[uploadPrefixSize : len(key)-uploadIDSize])
+}
+
+func BucketOfUpload(key []byte) Ino { return Ino(binary.BigEndian.Uint64(key[2:])) }
 
 func (u Upload) Encode() []byte {
 	return codec.Writer(nil).Uint(uint64(u.UID)).Word(uint64(u.Started)).String(u.Key)
 }
 
-func ReadUpload(r *codec.Reader, id Ino) Upload {
-	return Upload{ID: id, UID: uint32(r.Uint()), Started: Time(r.Word()), Key: string(r.Bytes())}
+// ReadUpload decodes the record that has the given key.
+func ReadUpload(r *codec.Reader, key []byte) Upload {
+	u := Upload{UID: uint32(r.Uint()), Started: Time(r.Word()), Key: string(r.Bytes())}
+	u.ID = Ino(binary.BigEndian.Uint64(key[len(key)-uploadIDSize:]))
+	u.SortKey = strings.TrimSuffix(strings.TrimPrefix(middleOfUploadKey(key), sortedMark), "\x00")
+	return u
 }
 
 // A Part is one part of an upload, or the source of a clone.
