@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"cmp"
 	"slices"
 
 	"shoal/internal/fs/schema"
@@ -84,9 +85,9 @@ func (l *lister) readBatchInodes(at *level) error {
 		if !l.needsInode(at.base, c) {
 			continue
 		}
-		view := l.early[sightingOf(at.view, at.dir, c)]
+		view := c.early
 		if view == nil {
-			view = fresh
+			view = cmp.Or(l.early[sightingOf(at.view, at.dir, c)], fresh)
 		}
 		at.views[i] = view
 		keys[view] = append(keys[view], c.Ino.Key())
@@ -123,10 +124,11 @@ func (l *lister) guessFirstBatch(at *level) {
 		keys = append(keys, startsInLanes(at.dir.LaneKey, start)...)
 	}
 	view := l.newView()
-	for _, c := range guessed.batch {
+	keys = slices.Grow(keys, len(guessed.batch))
+	for i, c := range guessed.batch {
 		if l.needsInode(at.base, c) {
 			keys = append(keys, c.Ino.Key())
-			l.early[sightingOf(view, at.dir, c)] = view
+			guessed.batch[i].early = view
 		}
 	}
 	if view.Prefetch(keys) != nil {
@@ -136,6 +138,12 @@ func (l *lister) guessFirstBatch(at *level) {
 	if guessErr == nil && view.Confirms(guessed.view) {
 		at.children, at.batch = guessed.children, guessed.batch
 		at.children.view = view
+		return
+	}
+	for _, c := range guessed.batch {
+		if c.early != nil {
+			l.early[sightingOf(view, at.dir, c)] = view
+		}
 	}
 }
 
