@@ -72,7 +72,7 @@ func (s *Store) readIfReadOnly(g group, refusal error) (*Page, error) {
 
 // rememberSettled returns page as one that was settled under g's map, and marks its hint likewise.
 func (s *Store) rememberSettled(g group, page *Page) *Page {
-	marked := *page
+	marked := Page{image: page.image, config: page.config, found: page.found, readOnly: page.readOnly}
 	marked.settledIn = max(page.settledIn, g.m.Epoch)
 	s.hints.Compute(g.addr, func(hint *Page, _ bool) (*Page, otter.ComputeOp) {
 		if hint != page {

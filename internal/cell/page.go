@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"sync/atomic"
 	"time"
 
 	"shoal/internal/cluster"
@@ -193,6 +194,8 @@ type Page struct {
 	readOnly bool
 	// settledIn is an epoch under which this version was settled, or 0: see final.go.
 	settledIn uint64
+	// inLargeRead is when one last found this version, in Unix nanoseconds: see recheck.go.
+	inLargeRead atomic.Int64
 }
 
 // Body returns the page's contents, which must not be changed.

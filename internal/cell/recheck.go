@@ -9,6 +9,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"shoal/internal/cluster"
 	"shoal/internal/fabric"
@@ -17,8 +18,8 @@ import (
 const (
 	// minRechecked is the least number of cells for which the saving is worth the risk of a second round trip.
 	minRechecked = 128
-	// Rechecks are used while at most one hint in so many was stale, in the last read of that many.
-	hintsPerStale = 16
+	// Only a hint that such a read has found within recheckTerm is likely enough to be current.
+	recheckTerm = 2 * time.Second
 )
 
 // A recheck implements cluster.Question.
@@ -70,30 +71,8 @@ func (s *Store) ReadAll(ctx context.Context, addrs []Addr) ([]*Page, error) {
 	if len(addrs) < minRechecked {
 		return s.readTogether(ctx, addrs)
 	}
-	hints := make([]*Page, len(addrs))
-	for i, a := range addrs {
-		hints[i] = s.Hint(a)
-	}
-	var pages []*Page
-	var err error
-	if s.hintsHaveHeld.Load() {
-		pages, err = s.recheckOrRead(ctx, addrs, hints)
-	} else {
-		pages, err = s.readTogether(ctx, addrs)
-	}
-	stale := 0
-	for i, page := range pages {
-		if hints[i] != nil && hints[i].image != page.image {
-			stale++
-		}
-	}
-	s.hintsHaveHeld.Store(stale*hintsPerStale <= len(pages))
-	return pages, err
-}
-
-func (s *Store) recheckOrRead(ctx context.Context, addrs []Addr, hints []*Page) ([]*Page, error) {
 	m := s.session.Map()
-	rechecks, others := s.planRechecks(m, addrs, hints)
+	rechecks, others := s.planRechecks(m, addrs)
 	pages := make([]*Page, len(addrs))
 	read := func(indexes []int) error {
 		some := make([]Addr, len(indexes))
@@ -108,7 +87,9 @@ func (s *Store) recheckOrRead(ctx context.Context, addrs []Addr, hints []*Page) 
 	}
 	var changed []int
 	var rechecked sync.WaitGroup
-	rechecked.Go(func() { changed = s.recheckAll(m, rechecks, pages) })
+	if len(rechecks) > 0 {
+		rechecked.Go(func() { changed = s.recheckAll(m, rechecks, pages) })
+	}
 	err := read(others)
 	rechecked.Wait()
 	if err == nil {
@@ -117,12 +98,17 @@ func (s *Store) recheckOrRead(ctx context.Context, addrs []Addr, hints []*Page) 
 	if err != nil {
 		return nil, err
 	}
+	now := time.Now().UnixNano()
+	for _, page := range pages {
+		page.inLargeRead.Store(now)
+	}
 	return pages, nil
 }
 
 // planRechecks also returns the indexes of the cells that need a lookup.
-func (s *Store) planRechecks(m *cluster.Map, addrs []Addr, hints []*Page) (rechecks []cluster.Question, others []int) {
+func (s *Store) planRechecks(m *cluster.Map, addrs []Addr) (rechecks []cluster.Question, others []int) {
 	byGroup := map[cluster.GroupID]*recheck{} // nil for a group that cannot be asked so
+	since := time.Now().Add(-recheckTerm).UnixNano()
 	for i, a := range addrs {
 		r, isKnown := byGroup[a.Group()]
 		if !isKnown {
@@ -131,21 +117,22 @@ func (s *Store) planRechecks(m *cluster.Map, addrs []Addr, hints []*Page) (reche
 			}
 			byGroup[a.Group()] = r
 		}
-		if r == nil || !r.isProvenBy(hints[i]) || s.notes.isRestless(a) {
+		hint := s.Hint(a)
+		if r == nil || !r.isProvenBy(hint) || hint.inLargeRead.Load() < since || s.notes.isRestless(a) {
 			others = append(others, i)
 			continue
 		}
 		if r.cells == nil {
 			rechecks = append(rechecks, r)
 		}
-		r.cells = append(r.cells, recheckedCell{addr: a, hint: hints[i], index: i})
+		r.cells = append(r.cells, recheckedCell{addr: a, hint: hint, index: i})
 	}
 	return rechecks, others
 }
 
 // recheckAll sets the pages whose hints are current, and returns the indexes of the rest.
 func (s *Store) recheckAll(m *cluster.Map, rechecks []cluster.Question, pages []*Page) (changed []int) {
-	isConfirmed := len(rechecks) > 0 && s.session.Ask(m, rechecks)
+	isConfirmed := s.session.Ask(m, rechecks)
 	current := 0
 	for _, r := range rechecks {
 		for _, c := range r.(*recheck).cells {

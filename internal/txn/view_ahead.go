@@ -19,7 +19,7 @@ type Ranges struct {
 }
 
 // maxLeavesAhead bounds the leaves that ScanEach reads at once.
-const maxLeavesAhead = 512
+const maxLeavesAhead = 1024
 
 // ScanEach is Scan for one range after another. When it comes to a leaf that the view
 // lacks, it reads the next so many in one round trip, and four times as many the next time.

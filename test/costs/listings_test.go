@@ -63,7 +63,7 @@ func TestAListingSeeksPastAPrefixThatEndsInAName(t *testing.T) {
 
 // Each lane goes on in a second leaf, and the reader's hints are from before that.
 func TestNoLeafOfALargeDirectoryIsReadAlone(t *testing.T) {
-	const writers, maxTripsForAPage, maxTripsWhenEmptied, maxTripsToPrune = 200, 20, 120, 300
+	const writers, maxTripsForAPage, maxTripsWhenEmptied, maxTripsToPrune = 200, 8, 40, 150
 	name := func(writer, turn int) string { return fmt.Sprintf("%0200d-%d", writer, turn) }
 	withScene(t, clustertest.Options{}, 1, func(s *scene) {
 		c, reader := s.frontends[0], s.start()

@@ -17,7 +17,7 @@ import (
 // listOverNFS lists with READDIRPLUS, in pages of about 128 KiB.
 func (c crowd) listOverNFS(by client, dir fs.Ino, want int) (names []string, _ time.Duration) {
 	const pageLength = 700
-	return c.listPages(want, func(cookie *uint64, names *[]string) (more bool, _ error) {
+	return c.listPages(by, want, func(cookie *uint64, names *[]string) (more bool, _ error) {
 		err := by.request(0, 128<<10, func(ctx context.Context, f *fs.FS) error {
 			page, err := f.ReadDirPlus(ctx, fs.Caller{}, dir, *cookie, pageLength)
 			for _, e := range page.Entries {
@@ -34,7 +34,7 @@ func (c crowd) listOverNFS(by client, dir fs.Ino, want int) (names []string, _ t
 
 func (c crowd) listOverS3(by client, dir string, want int) (keys []string, _ time.Duration) {
 	q := fs.Query{Prefix: dir + "/", Delimiter: "/", Limit: 1000}
-	return c.listPages(want, func(_ *uint64, keys *[]string) (more bool, _ error) {
+	return c.listPages(by, want, func(_ *uint64, keys *[]string) (more bool, _ error) {
 		err := by.request(0, 256<<10, func(ctx context.Context, f *fs.FS) (err error) {
 			var page []fs.Listed
 			page, more, err = f.List(ctx, fs.Caller{}, bucket, q)
@@ -47,21 +47,32 @@ func (c crowd) listOverS3(by client, dir string, want int) (keys []string, _ tim
 	})
 }
 
-func (c crowd) listPages(want int, next func(cookie *uint64, names *[]string) (more bool, _ error)) (names []string, _ time.Duration) {
+// listingWork is what a listing spends for each of its Ops, all in one goroutine: to find a leaf, search it, and decode
+// its records. The fabric's prices leave that out, and it is most of an S3 page's time. See journal/design/listing-cpu.md.
+const listingWork = 10 * time.Microsecond
+
+func (c crowd) listPages(by client, want int, next func(cookie *uint64, names *[]string) (more bool, _ error)) (names []string, _ time.Duration) {
 	defer c.sampleWaits()()
 	start := time.Now()
 	var cookie uint64
 	var times []time.Duration
+	var ops []int64
 	for more := true; more; {
 		began := time.Now()
+		opsBefore := by.frontend.Host.Stats().Ops
 		var err error
 		more, err = next(&cookie, &names)
 		c.Must(err)
+		ops = append(ops, by.frontend.Host.Stats().Ops-opsBefore)
 		times = append(times, time.Since(began))
 	}
 	took, first := time.Since(start), times[0]
 	slices.Sort(times)
-	c.Logf("%d pages: the first %v, the median %v", len(times), first.Round(time.Millisecond), times[len(times)/2].Round(time.Millisecond))
+	slices.Sort(ops)
+	usualOps := ops[len(ops)/2] // Some pages have the upkeep's too.
+	c.Logf("%d pages wait for %v: the first %v, the median %v, which has %d Ops", len(times), took.Round(time.Millisecond),
+		first.Round(time.Millisecond), times[len(times)/2].Round(time.Millisecond), usualOps)
+	took += time.Duration(int64(len(ops))*usualOps) * listingWork
 	distinct := len(slices.Compact(slices.Sorted(slices.Values(names))))
 	if len(names) != want || distinct != want {
 		c.Errorf("%d names are listed, %d of them distinct, of %d", len(names), distinct, want)
