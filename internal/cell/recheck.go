@@ -48,16 +48,15 @@ func (r *recheck) Prepare(member int) []cluster.Op {
 		at.addr = c.addr
 		ops = append(ops, at.swap(member, c.hint.image.header(), nil, nil))
 	}
-	// Only a drive that has a place for notes may be believed alone.
+	// A drive that has no place for notes fails this, and so is not believed alone.
 	r.ops[member] = append(ops, at.readNote(member))
 	return r.ops[member]
 }
 
 func (r *recheck) Take(member int) (isAnswered bool) {
 	ops := r.ops[member]
-	hasNotes := ops[len(r.cells)].Err == nil
 	hasFailed := slices.ContainsFunc(ops, func(op cluster.Op) bool { return !fabric.IsAnswer(op.Err) })
-	if hasNotes && !hasFailed && !r.isAnswered {
+	if !hasFailed && !r.isAnswered {
 		r.isAnswered = true
 		for i := range r.cells {
 			r.cells[i].isCurrent = ops[i].Err == nil

@@ -49,7 +49,7 @@ func (c crowd) listOverS3(by client, dir string, want int) (keys []string, _ tim
 
 // listingWork is what a listing spends for each of its Ops, all in one goroutine: to find a leaf, search it, and decode
 // its records. The fabric's prices leave that out, and it is most of an S3 page's time. See journal/design/listing-cpu.md.
-const listingWork = 10 * time.Microsecond
+const listingWork = 8 * time.Microsecond
 
 func (c crowd) listPages(by client, want int, next func(cookie *uint64, names *[]string) (more bool, _ error)) (names []string, _ time.Duration) {
 	defer c.sampleWaits()()
