@@ -12,6 +12,7 @@ import (
 const (
 	messagesMetric = "shoal_fabric_messages_total"
 	sharedMetric   = "shoal_fs_shared_read_bytes_total"
+	fetchedMetric  = "shoal_stripe_read_bytes_total"
 	scrapeTimeout  = 2 * time.Second
 	scrapeDepth    = 16
 )

@@ -46,7 +46,7 @@ func (l *Read) run(ctx context.Context, r *run) error {
 		return err
 	}
 	for _, pattern := range l.Patterns {
-		sharedSince := r.nodes.count(ctx, sharedMetric)
+		sharedSince, fetchedSince := r.nodes.count(ctx, sharedMetric), r.nodes.count(ctx, fetchedMetric)
 		phase, err := l.measure(ctx, r, c, pattern)
 		if err != nil {
 			return err
@@ -55,8 +55,8 @@ func (l *Read) run(ctx context.Context, r *run) error {
 			phase.OpsPerSecond, r.result.figure(pattern+"_p99_ms", phase.Latency.P99))
 		r.result.reportCPU(pattern, phase)
 		if shared := sharedSince(); shared > 0 {
-			share := r.result.figure(pattern+"_from_memory", ratio(float64(shared), float64(phase.Bytes)))
-			r.result.headline(pattern+" fetches", "%.0f%% of the bytes came from another reader's", 100*share)
+			share := r.result.figure(pattern+"_from_memory", ratio(float64(shared), float64(shared+fetchedSince())))
+			r.result.headline(pattern+" bytes", "%.0f%% came from the front-ends' memory", 100*share)
 		}
 	}
 	return c.verifyListings(ctx, r)
