@@ -35,6 +35,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [spare-width](spare-width.md) | Space against the bytes that are rewritten when one of few enclosures is lost |
 | [columns](columns.md) | Each stripe skips the enclosures that have a backlog; its rules of safety; stand-ins, which lost |
 | [restores](restores.md) | Flat stripes, whose readers take the quickest strips; the roofline of a restore |
+| [popular-files](popular-files.md) | The readers of one file share their fetches; why a place in a stripe is a safe key |
 | [queues-of-a-crowd](queues-of-a-crowd.md) | A gate that many front-ends share, a window for long reads, and why reads do not rest |
 | [rebuilding-at-size](rebuilding-at-size.md) | Keeping strips in different enclosures, resting by the clients' waiting, and waiting out a reboot |
 | [placement-by-load](placement-by-load.md) | Resting an enclosure that cannot keep up, so that it does not set the pace of all |
@@ -68,6 +69,8 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [copied-drives](copied-drives.md) | How a copy of a drive's files is noticed, and who may adopt it |
 | [restarts](restarts.md) | How a drive shows that it is recent, so that a restart verifies only what was written lately |
 | [guessed-listings](guessed-listings.md) | A page in one round trip, and the serial reads that the simulation had hidden |
+| [listing-cpu](listing-cpu.md) | An S3 page is bound by one processor, which virtual time gave for nothing; rechecks of hints |
+| [sorted-uploads](sorted-uploads.md) | Uploads in the order of their keys, within each session's shard |
 | [long-round-trips](long-round-trips.md) | What was needlessly in series in widenings, listings and deletes |
 | [far-enclosures](far-enclosures.md) | Keeping busy pages and small writes off the enclosures that answer late |
 | [splits](splits.md) | Splitting a stormed leaf into many |

@@ -55,7 +55,7 @@ The page is made only from leaves that were read during the call. But the old or
 | Drop the check of the path too | Not built. It must follow the inodes, unless each equals its hint |
 | Prune in the background, after the DELETE's ack | Not built. A late pruning could remove a directory that the client has since begun to use over NFS |
 | Give up pruning after some seconds | Not built. A bound on the work needs no clock, so a slow cluster prunes just what a quick one does |
-| **Leave a directory that has over 400,000 tombstones** | Chosen. No S3 listing shows it. The bound is an estimate, and was not timed on machines |
+| **Leave a directory that has over 400,000 tombstones** | Chosen. No S3 listing shows it. The bound is an estimate, which [a later timing](listing-cpu.md#deleting-all-of-such-a-directory) bears out |
 
 ## Other requests whose cost did not follow their answer
 
@@ -63,7 +63,7 @@ The page is made only from leaves that were read during the call. But the old or
 |---|---|---|
 | `Range: bytes=N-` | Mapped 4 GiB before its first byte: 216 ops in an object of 400 parts | 42. The first window is 16 MiB, and each next is 16 times as long. Only a range that starts inside an object with a tag does that, so whole downloads are as they were |
 | `?partNumber=` | Read every part's record: 51 ops among 2,000 | 3, by a search of the layout |
-| A listing of uploads | Reads all of a bucket's uploads for each page | **The same.** An order by key needs a new record and a feature |
+| A listing of uploads | Reads all of a bucket's uploads for each page | The same, until [they were sorted](sorted-uploads.md) |
 
 ## What a second reader tried
 

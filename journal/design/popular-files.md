@@ -1,0 +1,69 @@
+# Many ranks that read one file
+
+*2027-01-11. In force.* Once a front-end has had three reads of one place in a file, that file's readers share their fetches. The bytes are kept by their place in a stripe, for 5 s.
+No format changes. The code is package `fs/popular`.
+
+## The problem
+
+When every rank loads one checkpoint or shard, the fabric carried 1.1 bytes for each byte that a rank got, and all from the few drives that hold the MiB at which the ranks are.
+The aim was a quarter, with no price for a corpus that is read once.
+
+## Why no reader can get wrong bytes
+
+The cache knows nothing of files. Its key is a segment, a stripe's row, and a range in that stripe. Each reader runs its own transaction, as before, and only the Refs which that has confirmed are looked up.
+
+| What happens | Why the key still names the same bytes |
+|---|---|
+| An overwrite, a truncation, a PUT | The metadata then has other Refs, or none |
+| The cleaner, a repack | The copy has a new Ref. A download that still has the old one gets the same bytes, where it might have had to look again |
+| Space is used again | It is under a new segment's id. Ids come from a series that the map gives to one session only |
+| A clone, a snapshot | The same Ref is the same bytes, and they share them rightly |
+| Rot, an old disk | Only bytes that have passed their checksums are kept, and those are bound to the segment's id. Nothing is kept for over about 6 s, so readers still meet rot and report it |
+| The whole cluster is restored from old disks | Ids could repeat. But the cache belongs to one session, which ends |
+
+A reader never takes over another's error, which may be only that its client has gone. A fetch that is a second old takes no more readers, since a new one might go round a slow drive.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Keep every read's bytes | Not built. A corpus would pay a copy for each byte, and lose the reads that the kernel scatters straight into the reply |
+| Remember each read's exact Ref, and keep the bytes at its second read | A prototype got 0.18. But ranks must then ask for just the same ranges, which read-ahead, S3's ranges and the mount do not. And each range is fetched twice |
+| Fetch aligned blocks around each read | Not built. It reads bytes that nobody wants, and a block may run into rows that are damaged or another file's |
+| **Count reads by file, and keep ranges of any shape** | Chosen. A read takes what others have of its start and its end, and fetches the rest at once. After a file's first few reads, each byte is fetched once |
+| Have all mounts send one run of a file to the same front-end | Not built. Ranks that move in step would all be at one front-end's link. As it is, sharing needs several readers for each front-end, and with fewer the load is that of any restore |
+
+Reads are counted in fixed tables, where each place replaces another. Places in short files have only 64 entries. With the 1,024 of long files, a benchmark's corpus of 2,000 samples would pass for popular, and flatter it.
+A reader that waits for another's fetch keeps its [turn](read-window.md), so the window of turns works as before.
+
+## What it gains
+
+These are of `shoal bench read --patterns shared --once`, over 12 enclosures on four cores of a busy machine. Each is one run, so trust the bytes more than the times.
+
+| | Fabric bytes for a byte, before and after | Seconds | The nodes' CPU-seconds for a GB |
+|---|---|---|---|
+| 75 ranks, 3 front-ends, 64 MiB: NFS | 1.10 to 0.042 | 3.4 to 1.8 | 2.10 to 0.77 |
+| ...S3 | 1.11 to 0.042 | 3.6 to 1.6 | 2.20 to 0.72 |
+| 18 mounts, 3 front-ends, 128 MiB | 2.78 to 0.246 | 6.5 to 3.6 | 5.98 to 2.41 |
+| 24 ranks, 2 front-ends, 768 MiB, which is six times the cache: NFS; S3 | 0.085; 0.085 | | |
+| ...12 mounts | 0.174 | | |
+
+The least possible is the front-ends over the readers, and every row but the third is near that. These mounts ask for 2.5 times what their programs read, since each opens the file for 16 MiB and is read ahead of.
+
+**What others pay.** The two builds took three turns, with 2 front-ends. These are the front-ends' CPU-seconds for a GB.
+
+| | Before | After |
+|---|---|---|
+| Samples, read once | 2.58, 2.76, 2.68 | 2.72, 2.69, 2.31 |
+| Shards, read once | 1.17, 1.18, 1.08 | 1.00, 0.94, 1.01 |
+| 1 GiB of shards, again and again: the worst case, since they come to count as popular and are never found | 1.02, 1.04, 1.12 | 1.10, 1.13, 1.13 |
+
+## What went wrong
+
+A read was first counted only in its transaction's first attempt. A stale hint then showed an empty file, and the read counted for nothing.
+
+## Limits
+
+- Ranks that are further apart than the cache, a quarter of `--memory`, fetch for themselves. Nothing holds back the leader. In these runs all began together, and the followers' hits kept them so. Ranks that begin seconds apart in a large file were not measured.
+- A benchmark whose shards fit in that memory now measures it. `shoal bench read` says when that has happened.
+- It was not run at 80 front-ends.
