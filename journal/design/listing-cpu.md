@@ -21,6 +21,8 @@ That goroutine took 6.3 µs an Op before these changes, and takes 8.2 after. The
 | 85,000 names over S3 on real processes, three listings with `curl`, s | 3.89, 3.43, 3.58 | 1.91, 2.07, 2.24 |
 | ...the front-end's CPU for a name, µs | 41 | 22 |
 | ...its garbage for a page, MB | 12 | 5 |
+| 60,000 names just after a storm, at 80 over 24 on 32 cores, in turns, s: S3 | 2.75, 2.28, 2.52 | 1.61, 1.69, 1.78 |
+| ...NFS | 0.95, 0.84, 0.85 | 0.61, 0.60, 0.64 |
 | Ops for a page in virtual time, S3; NFS | 2,784; 1,206 | 1,449; 792 |
 | 60,000 names in virtual time with uneven round trips, S3, s: waiting; with the price | 0.94; 2.28 | 0.91; 1.60 |
 | ...NFS | 1.32; 2.15 | 1.42; 1.96 |

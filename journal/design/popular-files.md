@@ -50,6 +50,17 @@ These are of `shoal bench read --patterns shared --once`, over 12 enclosures on 
 
 The least possible is the front-ends over the readers, and every row but the third is near that. These mounts ask for 2.5 times what their programs read, since each opens the file for 16 MiB and is read ahead of.
 
+**At 80 over 24 on 32 cores,** 2,000 ranks read one file of 8 MiB. 7d5ae494 and 24deff2f took three turns. The least possible is 0.04.
+
+| | Fabric bytes for a byte | Seconds | The nodes' CPU-seconds for a GB |
+|---|---|---|---|
+| NFS, before | 1.04, 1.05, 1.06 | 5.7, 3.1, 4.4 | 6.8, 4.5, 5.6 |
+| ...after | 0.062, 0.065, 0.067 | 2.1, 2.3, 3.0 | 2.3, 2.5, 2.7 |
+| S3, before | 1.05, 1.05, 1.07 | 2.6, 2.5, 2.8 | 4.2, 4.0, 4.3 |
+| ...after | 0.056, 0.056, 0.056 | 1.5, 1.5, 1.5 | 2.0, 2.0, 2.0 |
+
+In the same turns, the second restore of an ordinary checkpoint took 2.40, 1.66 and 1.86 s before, and 1.68, 1.71 and 1.98 after.
+
 **What others pay.** The two builds took three turns, with 2 front-ends. These are the front-ends' CPU-seconds for a GB.
 
 | | Before | After |
@@ -66,4 +77,4 @@ A read was first counted only in its transaction's first attempt. A stale hint t
 
 - Ranks that are further apart than the cache, a quarter of `--memory`, fetch for themselves. Nothing holds back the leader. In these runs all began together, and the followers' hits kept them so. Ranks that begin seconds apart in a large file were not measured.
 - A benchmark whose shards fit in that memory now measures it. `shoal bench read` says when that has happened.
-- It was not run at 80 front-ends.
+- Mounts were not run at 80 front-ends. By reckoning it takes about 320 of them, or of their ranks, to reach a quarter there.
