@@ -30,6 +30,7 @@ const LateResends Feature = "late-resends"
 const SnapshotAncestors Feature = "snapshot-ancestors"
 
 // HungDrives lets the map make one drive Silent while its disk hangs, which then holds writes up for about a second and not for 20.
+// It also lets a disk that crawls have its enclosure avoided within seconds: see slow_syncs.go.
 // newFeatures says when it is off. See journal/design/hung-drives.md.
 const HungDrives Feature = "hung-drives"
 
@@ -57,6 +58,14 @@ const WorkLists Feature = "work-lists"
 // newFeatures says when it is off. See journal/design/jobs.md, which has what it gains.
 const Jobs Feature = "jobs"
 
+// Replicas lets the cluster keep the schedules by which projects are copied to other stores.
+// newFeatures says when it is off. See journal/design/replication.md, which has what it gains.
+const Replicas Feature = "replicas"
+
+// History keeps in the cluster who has run each command that changes it. Without it, each machine keeps its own records.
+// newFeatures says when it is off. See journal/design/history.md.
+const History Feature = "history"
+
 // SortedUploads keeps multipart uploads in the order of their keys, so that a page of their listing need not read them all.
 // newFeatures says when it is off. See journal/design/sorted-uploads.md, which has what it gains.
 const SortedUploads Feature = "sorted-uploads"
@@ -76,6 +85,8 @@ var newFeatures = []Feature{
 	ChangeMarks,
 	WorkLists,
 	Jobs,
+	Replicas,
+	History,
 	SortedUploads,
 }
 

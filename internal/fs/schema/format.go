@@ -11,7 +11,7 @@ import (
 func CheckRecord(key, value []byte) error {
 	r := codec.NewReader(value)
 	if key[0] == keyspace.Uploads {
-		if !isUploadKey(key) {
+		if !IsUploadKey(key) {
 			return txn.ErrMalformed
 		}
 		ReadUpload(&r, key)

@@ -66,8 +66,8 @@ func UploadKey(bucket, id Ino, sortKey string) []byte {
 	return key.Word(uint64(id))
 }
 
-func isUploadKey(key []byte) bool {
-	if len(key) < uploadPrefixSize+uploadIDSize {
+func IsUploadKey(key []byte) bool {
+	if len(key) < uploadPrefixSize+uploadIDSize || key[0] != keyspace.Uploads {
 		return false
 	}
 	middle := middleOfUploadKey(key)
@@ -78,6 +78,8 @@ func middleOfUploadKey(key []byte) string {
 	return string(key[uploadPrefixSize : len(key)-uploadIDSize])
 }
 
+func IDOfUpload(key []byte) Ino { return Ino(binary.BigEndian.Uint64(key[len(key)-uploadIDSize:])) }
+
 func BucketOfUpload(key []byte) Ino { return Ino(binary.BigEndian.Uint64(key[2:])) }
 
 func (u Upload) Encode() []byte {
@@ -87,7 +89,7 @@ func (u Upload) Encode() []byte {
 // ReadUpload decodes the record that has the given key.
 func ReadUpload(r *codec.Reader, key []byte) Upload {
 	u := Upload{UID: uint32(r.Uint()), Started: Time(r.Word()), Key: string(r.Bytes())}
-	u.ID = Ino(binary.BigEndian.Uint64(key[len(key)-uploadIDSize:]))
+	u.ID = IDOfUpload(key)
 	u.SortKey = strings.TrimSuffix(strings.TrimPrefix(middleOfUploadKey(key), sortedMark), "\x00")
 	return u
 }
