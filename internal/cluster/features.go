@@ -70,6 +70,10 @@ const History Feature = "history"
 // newFeatures says when it is off. See journal/design/pipelined-updates.md, which has what it gains.
 const PipelinedUpdates Feature = "pipelined-updates"
 
+// SortedUploads keeps multipart uploads in the order of their keys, so that a page of their listing need not read them all.
+// newFeatures says when it is off. See journal/design/sorted-uploads.md, which has what it gains.
+const SortedUploads Feature = "sorted-uploads"
+
 // newFeatures lists those that this build can do without, the oldest first. Add each at the end.
 //
 // An upgraded cluster has them off, so that its nodes can go back to the last release. Each one's comment
@@ -88,6 +92,7 @@ var newFeatures = []Feature{
 	Replicas,
 	History,
 	PipelinedUpdates,
+	SortedUploads,
 }
 
 // knownFeatures only grows, so its length is all that a session need tell the others.
