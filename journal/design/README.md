@@ -98,7 +98,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [pipelined-updates](pipelined-updates.md) | An update of a shared page reads one copy, ahead of time, and does not wait for the last one to be complete |
 | [stalling-enclosures](stalling-enclosures.md) | What a stuttering enclosure costs small files, and half of that saved |
 | [three-silent-enclosures](three-silent-enclosures.md) | The sessions' word fences a map, in place of five sentinels |
-| [nursery](nursery.md) | A small PUT in one round trip: why the prototype was unsafe, and the rules that mend it. Modelled, not built |
+| [nursery](nursery.md) | A small PUT in one swap: what it gains with its drain, why batching does not, and the rules that make it safe. Built, and kept as a patch |
 | [work-list](work-list.md) | Upkeep that follows change, and does not wait for the sweep |
 | [jobs](jobs.md) | Work on a whole tree, which all front-ends share |
 | [fence-lists](fence-lists.md) | A rename fences the busy directories below it, so that their PUTs claim nothing |

@@ -1,6 +1,7 @@
-# The nursery: a small PUT in one round trip
+# The nursery: a small PUT in one swap
 
-*2027-01-10. Modelled, and not built.* A small PUT can be stored with one swap on each of three drives, and keep all the promises with two of those drives faulty in any way but forgery.
+*2027-01-10. Built for PUTs, and not taken: it is [a patch](nursery.patch) to 47fd6bc4.* With its drain it makes about twice the PUTs of the tree, and **misses the aim of 40,000 a second.**
+[As built](#as-built) has the figures, and where the code departs from the design that comes first here. A small PUT can be stored with one swap on each of three drives, and keep all the promises with two of those drives faulty in any way but forgery.
 The first design was unsafe. The rule that mends it is that **copies are never repaired: any disagreement is settled once, in the tree, in favour of the latest stamp.**
 
 The model is `test/models/nursery`. `SHOAL_TESTS=full go test -v ./test/models/nursery` prints every counterexample, and `-deep` goes further.
@@ -103,7 +104,7 @@ and start again if the map under which its ops were served says otherwise. That 
 
 ## Counts
 
-These follow from the protocol, and were not measured. They leave out the walk to the directory.
+These follow from the design, and are not those of the code. They leave out the walk to the directory.
 
 | | Trips | Ops |
 |---|---|---|
@@ -146,7 +147,7 @@ In the table, `p` is a small PUT, `o` a large one, `c` a conditional one, `d` a 
 With clocks that run backwards only linearizability is checked. Without `-deep` all takes about 12 s of CPU.
 `-deep` also adds ten searches of four requests, of 1.4 to 16.8 million states each, and two with fewer faulty drives. They take nine minutes, and all pass.
 
-**It leaves out** the code, space, and everything that involves a second name. These rules are the review's, and are still only on paper.
+**It leaves out** the code, space, and everything that involves a second name. These rules are the review's. [As built](#as-built) says what became of each.
 
 | | |
 |---|---|
@@ -176,9 +177,97 @@ None of this is modelled. The smallest form gives NFS nothing, since a shard's W
 6. **A move writes two leaves.** The inode can be in the tree while its name is in a pen, which the sweep takes for an orphan. Rule 17 must cover both leaves.
 7. **Linux's calls undo the gain.** The SETATTR after an exclusive create, and a rename after a write, each move one file, probably at more than today's cost.
 
-## Recommendation
+So it was not built for NFS.
 
-If the nursery is built, build this form, for PUTs alone, behind a feature. It keeps the prototype's one trip and three ops, and so should keep most of its 2.6 times. Build rule 18 first, and test it with every kind of request.
-Trace the slow mix before anything else: a GET still reads the entry, and a load that deletes or lists as it writes would open and close nurseries all the time. Such a directory should not be nursed again for a long while.
+## As built
 
-Do not build it for NFS. The prize for PUTs is about 0.6 s of a stall of 2.6 s, so first see how much of that a shorter path through the tree takes, which serves both protocols.
+All figures are of 4 KiB PUTs from 2,000 writers, at 80 front-ends over 24 enclosures on 32 cores, with drives of 1 GiB in memory.
+
+### What there was to gain
+
+[A patch](nursery-ablations.patch) to 58298430 leaves parts of a PUT out. Each row is three storms of 5 s, or six for the first. Those include the flush of the buffer, which storms of 2 s do not, and so make 13,400 where those made 17,000.
+
+| A PUT that | Thousands a second | Messages | µs of the nodes |
+|---|---|---|---|
+| is whole | 12.3 to 14.1 | 12.4 to 15.2 | 2,020 to 2,320 |
+| ...and yields before it begins a turn of a page, or a batch of small writes | 14.3; 14.7; 15.2 | 12.6 to 13.2 | 1,880 to 2,040 |
+| ...and also waits for four fifths of its front-end's writers | 14.3; 13.1; 16.3 | 10.6 to 13.9 | 1,740 to 2,100 |
+| stores its bytes and its inode, but gets no name | 21.5; 23.7; 26.1 | 5.5 to 5.9 | 1,070 to 1,250 |
+| ...and swaps a slot for its name | 20.2; 20.5; 23.3 | 6.9 to 7.4 | 1,210 to 1,350 |
+| is one blind swap on eight sets of drives, with no check and no drain | 46.3; 55.9; 58.8 | 2.2 to 2.4 | 450 to 590 |
+| ...on two sets, in batches | 51.2; 46.1; 54.0 | 0.5 | 370 to 420 |
+| stores nothing | 151 to 161 | 0 | 140 |
+
+**Committing a front-end's PUTs together cannot do it.** Its 25 writers already share their inodes' swaps, and their names fall on 25 of 1,024 lanes. Even a name that cost nothing would give 1.8 times.
+Slots for names alone, with bytes and inodes as today, would give 1.5 times before any drain. So the bytes go into the pens too.
+
+### What it makes
+
+    shoal up --nursery --frontends 80 --enclosures 24 --drive-size 1GiB --buffer-size 32MiB
+    shoal bench creates --protocol s3 --kinds rank --spreads one --file-size 4KiB --duration 30s
+
+| One run each, in turn on one machine | Without the flag | With it |
+|---|---|---|
+| PUTs a second for 30 s, with the flushes or the drains inside | 13,125 | **30,479** |
+| ...messages and µs for each | 14.8; 2,240 | 4.8; 940 |
+| ...ms: half; the slowest 1%; the slowest | 142; 364; 884 | 40; **528; 1,474** |
+| ...epochs, with the listing | 4 | 26 |
+| The S3 listing after it, which waits for the last drain | 395,590 keys in 18.6 s | 920,034 in 43.0 s |
+| PUTs a second for 5 s | 14,955 | 30,051 |
+| Two stalls for 4 GiB over S3, s. No nursery opened | 2.83; 4.77 | 2.71; 2.75 |
+
+In the long storm 5.4% of the PUTs were passed, and the rate fell from about 36,000 to 26,000 as the slots and the lanes filled.
+A mix of lookups with 5% of writes, at 8 over 9 on four busy cores, made 6,330 a second without the flag and 5,850 with it, in one run each.
+
+Other hosts were slower. The first storm, of 12 s, made 24,870 a second, at 4.2 messages and 1,060 µs each. Its drains ran inside it, and 2.5% of its PUTs were passed. All 311,000 files were listed and read back.
+Half of its PUTs took 51 ms, against about 130 in the tree. But the slowest 1% took 590 ms, against about 410, probably in waiting for a seat. Two storms of 8 s made 24,100 and 28,900.
+
+### Where the code departs from the design
+
+| The design | As built | Why |
+|---|---|---|
+| A nursery opens at any time, with a seal (rules 5, 6 and 18) | It opens only as its directory is widened. The inode says so, and is written under a map that has the nursery | Whoever uses a lane has read that inode, and so has that map. The widening already makes earlier requests start again. No seal is needed, and no directory can thrash |
+| A blind PUT may replace a key, so every GET reads the slot (rules 11 to 13) | It only makes a name that has no record. A record in the tree is the truth | Lookups of names that exist cost nothing more. A move is "write if absent" |
+| A GET reads in place | It plugs the slot, and moves the file or leaves a tombstone | One path serves every request, NFS's too. Many reads end the nursery, and a restore then meets none |
+| A PUT takes one trip | It takes two, and six ops where one leaf has the whole path. The first checks the path as any PUT does | Rights, dead ends, leases, the directory's times and an SDK's retry then need no rule of their own |
+| Close after some seconds, and open again | The slots last, and two halves of seats take turns. A turn is one epoch | One generation is drained while the next fills |
+| The drain reads every slot | It reads an index that the same swap writes | The slots are 170 MB a copy here |
+| A swap is never sent again under a later epoch (rule 16) | It is, to the drives that refused, while the nursery is open | Otherwise each turn would send every PUT in flight through the tree |
+
+**The one meeting place** is a gate in `txn`, which `fs/object_nursery.go` fills. No transaction, view, scan or fence takes a record in the directory's lanes to be absent until the gate has brought it in.
+What is left of rule 18 is its mirror: a reader may hold leaves from before a drain, when the gate has gone. So it goes by the map with which it began, too.
+
+| What was only on paper | Became |
+|---|---|
+| A rename, rmdir or chmod above | Nothing new. They fence the lanes of the directories on their fence lists, and a fence meets the gate. A PUT is blind only while its directory is on those lists |
+| A name that is also a subdirectory | Nothing new: a mkdir reads the name, and so passes it |
+| Snapshots and clones | The map announces no cut while it has a nursery, and opens none while a cut is announced |
+| Quotas and the trash | Each PUT checks the quota. A blind one replaces nothing, so the trash has no part in it |
+| Full metadata | It opens and turns only below half full, and a drain may use the reserve. **That is no reservation:** others can still fill the cluster within those seconds |
+| Status and `fsck` | A pen's drives count in the map's tolerance |
+| A slow enclosure | Pens keep off those that are avoided, and one that becomes so ends the nursery. They do not keep off [far ones](far-enclosures.md) |
+| An SDK's retry | Its fence of the key passes the name. A first attempt checks the record of retries in its first trip |
+
+### What the model had missed
+
+- **A stamp is not always a date.** A request whose arrival is in doubt gets the latest stamp that it can have had, and the tree refuses it by an earlier cutoff. In the nursery it beat a newer PUT, once two drives had lost that. Only PUTs whose stamp is their cutoff are now blind.
+- **Generations make rule 8 bind the drain.** A file that only some copies show may lose its slot to an acked PUT of the next generation. So the drain plugs for such a file, and asks the slot.
+- **A PUT that the closing catches halfway** may find its own file in the tree, under the later stamp of its batch. It was refused for that. The entry of such a file now has its id.
+
+The model was not extended to these. Each of 22 rules was taken out of the code in turn, and a test in `fs` then failed or hung.
+Seven survived at first, and got tests. The simulation passed 1,500 seeds from 84,084,000,000. In most of them a fault ends the nursery within its first hundred files.
+On real processes, storms were read back whole after a front-end was frozen for 7 s, and after one was killed with an enclosure.
+
+### What was tried, and what stands in the way
+
+- **Waves** held a front-end's PUTs until the last had returned, or until most of its writers had come. Messages fell from 3.7 to 3.9 to between 3.2 and 3.5. The rates of five storms of 8 s were 17,000 to 27,800, against 24,100 to 28,900 without, on a disturbed host. They were dropped.
+- **Holding back every small body** until the PUT knows its way moved the store after the check of the path. One checkpoint run then stalled for 3.6 to 4.3 s, against 2.7, with no nursery open. That may have been noise. Only the bodies for a prefix that has had blind PUTs are held back now.
+- **A PUT still costs about 1,000 µs,** and 40,000 a second would need 720. The blind swap and S3 itself take 450 to 590 of those. Of its ops, 3.0 are the swap, about 2.6 the check of the path, and about 1 the drain.
+- **The check could go** for all that is followed by a fence. Dead ends, a directory's pinned mtime, and retries from before the opening would each need a rule. By the counts above that would give about a fifth more, which is still short. It was not built.
+- **The main job gains nothing.** Its directory is widened by its shards, and its small files average 16 KiB, which is too much for a seat on these drives.
+
+### Why it stays a patch
+
+It is 3,300 lines, a gate in every transaction, and a stored form that every later build would have to open. For that it gives one kind of storm 2.3 times the rate, until somebody lists the directory.
+The main job and NFS gain nothing, and the slowest 1% of PUTs take longer. A cluster that fills in mid-storm blocks that directory's listing, and every snapshot.
+Nobody but its author has tried to break it, and it has not run on separate machines, where trips count for more. Take it up if a user's work is storms of small PUTs.
