@@ -49,12 +49,22 @@ func TestSaysWhyItCannotConnect(t *testing.T) {
 func TestMarksResentOps(t *testing.T) {
 	t.Parallel()
 	r := smallRig(t, false)
-	link := r.Dial()
-	defer link.Close()
 	patches := []fabric.Patch{{Data: make([]byte, fabric.BulkBlock)}}
 	a := fabric.Op{Verb: fabric.Write, Space: fabric.Bulk, Patches: patches}
 	b := a
-	fabrictest.Do(link, &a, &b)
+	// They alternate only while neither server has been slow, as one can be on a busy machine.
+	const quickTransfer = 50 * time.Millisecond
+	var link fabric.Link
+	for {
+		link = r.Dial()
+		link.Probe()
+		began := time.Now()
+		if fabrictest.Do(link, &a, &b); time.Since(began) < quickTransfer {
+			break
+		}
+		link.Close()
+	}
+	defer link.Close()
 	r.servers[0].Freeze()
 	if fabrictest.Do(link, &a, &b); a.Err != nil || b.Err != nil || a.Resent == b.Resent {
 		t.Fatalf("got %v and %v, resent %v and %v", a.Err, b.Err, a.Resent, b.Resent)
