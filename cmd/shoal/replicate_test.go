@@ -21,6 +21,7 @@ import (
 
 	"shoal/internal/admin"
 	"shoal/internal/local"
+	"shoal/internal/nfsclient"
 	"shoal/internal/replica"
 	"shoal/test/testtier"
 )
@@ -124,6 +125,31 @@ func TestACopyInASecondClusterOutlivesTheFirst(t *testing.T) {
 	}
 	if *keepCopy != "" {
 		second.keep("vault", trees, *keepCopy)
+	}
+}
+
+func TestARestoreKeepsWhatS3ShowsOfAFileThatNFSHasWritten(t *testing.T) {
+	testtier.Long(t)
+	_, o := startCluster(t, smallCluster)
+	ctx, s3, nfs := t.Context(), o.s3(o.file.AccessKey, o.file.SecretKey), o.nfs()
+	o.fillSample("vision")
+	top, err := nfs.Mount(ctx, "/vision")
+	o.must(err)
+	file, err := nfs.Lookup(ctx, top, "doomed")
+	o.must(err)
+	o.must(errorOf(nfs.Write(ctx, file.Handle, 0, []byte("over"), nfsclient.FileSync)))
+	o.asRemote().replicate(o, "/vision", "s3://vault/vision")
+	o.asRemote().run(o, "restore", "s3://vault/vision", "/restored")
+	for _, key := range []string{"doomed", "private/sparse", "uploaded"} {
+		var shown []string
+		for _, bucket := range []string{"vision", "restored"} {
+			object, err := s3.Head(ctx, bucket, key)
+			o.must(err)
+			shown = append(shown, describeHeaders(&object)+", mtime "+object.Header("x-amz-meta-mtime"))
+		}
+		if shown[0] != shown[1] {
+			t.Errorf("%s\n  is   %s\n  want %s", key, shown[1], shown[0])
+		}
 	}
 }
 

@@ -42,7 +42,7 @@ func Top(ctx context.Context, files *fs.FS, path string, top fs.Located, by Grou
 			counted[f.Ino] = true
 		}
 		// No more comes to a file's share, so the small ones need not be remembered.
-		if by == ByFile && len(shares)/2 > count+inodesPerRead {
+		if by == ByFile && len(shares)/2-inodesPerRead > count {
 			for _, small := range ranked(shares)[count:] {
 				delete(shares, small.Name)
 			}

@@ -32,13 +32,8 @@ func tidy(ctx context.Context, store Store, newest uint64) error {
 
 // dropUnused deletes the packs that were written for a copy, and that it does not use. No later copy can.
 func dropUnused(ctx context.Context, store Store, number uint64) error {
-	m, err := readManifest(ctx, store, finished, number)
-	if err != nil {
-		return err
-	}
-	// A stale run's copy is not known to be withdrawn yet, and says nothing of the packs of the one that had its number.
-	next, err := readManifest(ctx, store, finished, number+1)
-	if ignoring(err, ErrNoCopy) != nil || (next != nil && next.Base != 0 && next.Base != m.Snapshot) {
+	m, err := readUnlessStray(ctx, store, number)
+	if err != nil || m == nil {
 		return err
 	}
 	x, err := m.openIndex(store, 0)
@@ -50,6 +45,27 @@ func dropUnused(ctx context.Context, store Store, number uint64) error {
 		inUse, err := x.get(ctx, packKey(livePacks, p))
 		return inUse == nil && m.NodePacks[p] == 0, err
 	})
+}
+
+// readUnlessStray returns a finished manifest, or nil if the next copy relies on another than that.
+//
+// A frozen run's manifest can arrive after the copy that took its number has expired, and the run may never get to withdraw it.
+// The later copies were not made from it, and so may need the very packs that it has no use for.
+func readUnlessStray(ctx context.Context, store Store, number uint64) (*manifest, error) {
+	m, err := readManifest(ctx, store, finished, number)
+	if err != nil {
+		return nil, err
+	}
+	numbers, err := listNumbers(ctx, store, finished)
+	later, _ := slices.BinarySearch(numbers, number+1)
+	if err != nil || later == len(numbers) {
+		return m, err
+	}
+	next, err := readManifest(ctx, store, finished, numbers[later])
+	if err != nil || (next.Base != 0 && next.Base != m.Snapshot) {
+		return nil, err
+	}
+	return m, nil
 }
 
 // dropPacks deletes those of the packs under a prefix that are needless. It leaves alone any object that is no pack.
@@ -121,8 +137,8 @@ func expireAmong(ctx context.Context, store Store, numbers []uint64, keep int) (
 
 // dropDead deletes the packs that only the copies before one have needed.
 func dropDead(ctx context.Context, store Store, number uint64) error {
-	m, err := readManifest(ctx, store, finished, number)
-	if err != nil {
+	m, err := readUnlessStray(ctx, store, number)
+	if err != nil || m == nil {
 		return err
 	}
 	if m.Base == 0 {

@@ -195,6 +195,11 @@ func (s Source) Run(ctx context.Context, top fs.Ino, t Target, store Store, o Op
 	if isScheduled := r.Every > 0 && r.Endpoint == t.Endpoint; isScheduled {
 		work.Keep = cmp.Or(o.Keep, r.Keep)
 		work.onSeries = func(prefix string) error {
+			if hasMoved := r.Snapshots != "" && r.Snapshots != prefix; hasMoved {
+				if err := dropSnapshots(ctx, s.FS, top, r.Snapshots, ""); err != nil {
+					return err
+				}
+			}
 			_, err := s.edit(ctx, top, t.URL, func(r *Replica) error {
 				if r.Every == 0 {
 					return ErrNoSchedule

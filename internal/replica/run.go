@@ -110,13 +110,17 @@ func (r *run) begin(ctx context.Context) (_ *manifest, isResumed bool, _ error) 
 	exists := func(id fs.Ino) bool {
 		return slices.ContainsFunc(snapshots, func(s fs.Snapshot) bool { return s.ID == id })
 	}
+	mayResume := saved != nil && !r.Full && exists(saved.Snapshot)
+	if mayResume && saved.Base == 0 {
+		return saved, true, nil // It needs nothing of the last copy, which may well be damaged.
+	}
 	hasBase := last != nil && !r.Full && exists(last.Snapshot)
 	if hasBase {
 		if err := last.spotCheck(ctx, r.store); err != nil {
 			return nil, false, err
 		}
 	}
-	if saved != nil && exists(saved.Snapshot) && (saved.Base == 0 || (hasBase && saved.Base == last.Snapshot)) && !r.Full {
+	if mayResume && hasBase && saved.Base == last.Snapshot {
 		return saved, true, nil
 	}
 

@@ -189,8 +189,9 @@ func (w *walk) readItem(ctx context.Context, e entry) (*item, error) {
 	}
 	it.Mtime = it.MtimeAt(fs.Time(w.Created.UnixNano()))
 	if it.Kind == fs.Regular && len(it.Tag) == 0 {
-		// S3 has derived its ETag from what cannot be restored, and has shown no metadata.
-		it.Tag, it.Blob = s3.DerivedTag(fs.Attr{Ino: e.ino, Size: it.Size, Ctime: it.Ctime}), nil
+		// S3 has derived its ETag from what cannot be restored.
+		label := s3.DerivedLabel(fs.Attr{Ino: e.ino, Size: it.Size, Ctime: it.Ctime}, it.Blob)
+		it.Tag, it.Blob = label.Tag, label.Meta
 	}
 	return it, err
 }

@@ -3,6 +3,7 @@ package projects
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -73,6 +74,9 @@ func TestASearchFindsEachPathOnce(t *testing.T) {
 			if err != nil || !strings.HasSuffix(fmt.Sprint(shares), want) || total != (find.Share{Name: "/p", Bytes: 206, Files: 103}) {
 				l.Errorf("by %s, the top is %v of %v: %v", by, shares, total, err)
 			}
+		}
+		if shares, _, err := find.Top(l.Context(), l.b.FS, "/p", top, find.ByFile, math.MaxInt, smallRounds); err != nil || len(shares) != 103 {
+			l.Errorf("with no bound, the top has %d files: %v", len(shares), err)
 		}
 	})
 }

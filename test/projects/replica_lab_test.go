@@ -94,7 +94,7 @@ func (l *lab) labelOf(p string, a fs.Attr) string {
 		return ""
 	}
 	if len(o.Tag) == 0 && a.Kind == fs.Regular {
-		return fmt.Sprintf("%x ", s3.DerivedTag(o.Attr))
+		o.Label = s3.DerivedLabel(o.Attr, o.Meta)
 	}
 	return fmt.Sprintf("%x %x", o.Tag, o.Meta)
 }
