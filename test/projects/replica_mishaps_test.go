@@ -72,3 +72,14 @@ func TestAScheduleThatMovesToAnotherStoreLeavesNoSnapshot(t *testing.T) {
 		}
 	})
 }
+
+func TestARestoreHasTheNamesThatTheProjectHasSinceReserved(t *testing.T) {
+	for _, tree := range []string{".trash/ .trash/f=1 .snapshot/ .snapshot/f=2", ".trash=1 d/ d/.snapshot=2"} {
+		playWithoutUpkeep(t, func(l *lab) {
+			store := new(replicatest.Store)
+			l.Must(errors.Join(l.b.build("/", "p/"), l.b.build("/p", tree), l.b.addProject("/p", withTrash)))
+			l.Must(errorOf(l.b.replicate(store, replica.Options{})))
+			l.expectCopy(store, 0, l.portrait("/p"))
+		})
+	}
+}
