@@ -266,7 +266,11 @@ func (c *cloning) finishDir(dir, made Ino) error {
 		return err
 	}
 	change := Change{Mode: &source.Mode, Mtime: new(source.AttrAt(c.snapshot.Created).Mtime)}
-	if _, err := c.f.SetAttr(c.ctx, Caller{}, made, change); err != nil {
+	err = Insist(c.ctx, func() error {
+		_, err := c.f.SetAttr(c.ctx, Caller{}, made, change)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	const asKey = schema.Marked | schema.Implied | schema.KeepsFirstOwner

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"shoal/internal/fs"
+	"shoal/internal/project"
 	"shoal/test/openbug"
 	"shoal/test/stack"
 )
@@ -187,5 +188,22 @@ func TestABuilderFinishesAHugeDirectoryThatItHasJustFilled(t *testing.T) {
 		if got, err := s.b.GetAttr(s.Context(), s.ino("d")); err != nil || got.Mtime != 7 {
 			s.Errorf("its mtime is %v: %v", got.Mtime, err)
 		}
+	})
+}
+
+func TestACloneFinishesAHugeDirectoryThatItHasJustFilled(t *testing.T) {
+	play(t, func(s *scene) {
+		s.build("p/ p/d/")
+		for i := range 400 {
+			s.do(s.create(fmt.Sprint("p/d/", i)))
+		}
+		top, err := s.a.PathOf(s.Context(), s.ino("p"))
+		s.Must(err)
+		_, err = s.a.AddProject(s.Context(), top, func(*project.Settings) {})
+		s.Must(err)
+		s.a.LimitEntriesMet(2)
+		s.b.LimitEntriesMet(2)
+		_, err = s.a.ClonePath(s.Context(), top+"/d", s.ino("p"), "e", false)
+		s.Must(err)
 	})
 }

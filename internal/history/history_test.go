@@ -1,17 +1,20 @@
 package history_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"shoal/internal/cluster"
 	"shoal/internal/cluster/clustertest"
+	"shoal/internal/fabric"
 	"shoal/internal/history"
 	"shoal/internal/txn"
 	"shoal/test/stack"
@@ -64,6 +67,28 @@ func TestTheClusterKeepsARecordForItsLifetime(t *testing.T) {
 			w.Errorf("the last hour has %+v: %v", got, err)
 		}
 	})
+}
+
+// The command behind it may be the one that ends the outage.
+func TestARecordIsGivenUpOnTimeThoughItsWriteIsInDoubt(t *testing.T) {
+	t.Parallel()
+	for _, pause := range stack.PausesAt(func(op *fabric.Op) bool { return len(op.Patches) > 0 && !op.Urgent }) {
+		stack.Run(t, clustertest.Options{Enclosures: 3}, func(w *stack.World) {
+			const patience = 3 * time.Second
+			f := w.Start()
+			var hasReturned atomic.Bool
+			sleeper := pause(f.Host, func() error {
+				defer hasReturned.Store(true)
+				ctx, cancel := context.WithTimeout(w.Context(), patience)
+				defer cancel()
+				return history.Store(ctx, f.DB, history.Begin(f.DB.Now(), []string{"rm"}))
+			})
+			if time.Sleep(2 * patience); !hasReturned.Load() {
+				w.Error("it is still waiting")
+			}
+			_ = sleeper.Wake() // It may or may not be stored.
+		})
+	}
 }
 
 func TestNothingIsStoredWithoutTheFeature(t *testing.T) {

@@ -30,7 +30,19 @@ func keyAt(t time.Time) codec.Writer {
 }
 
 // Store writes a record into the cluster, in the place of any earlier one of its run.
+// It returns as soon as ctx ends, although a write that is then in doubt may still land.
 func Store(ctx context.Context, db *txn.DB, r Record) error {
+	stored := make(chan error, 1)
+	go func() { stored <- store(ctx, db, r) }() // A swap that is in doubt ends only with the session.
+	select {
+	case err := <-stored:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func store(ctx context.Context, db *txn.DB, r Record) error {
 	if !db.Has(cluster.History) {
 		return ErrNoFeature
 	}
