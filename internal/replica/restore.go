@@ -135,6 +135,7 @@ func openWalk(ctx context.Context, store Store, c Choice) (*walk, fs.Ino, error)
 	if err != nil {
 		return nil, 0, err
 	}
+	store = patientStore{store} // Only now, so that a wrong address is told at once.
 	w := &walk{store: store, manifest: m, limits: cmp.Or(c.Limits, defaultLimits), made: m.Copy, linked: map[fs.Ino]fs.Ino{}}
 	w.made.Files, w.made.Bytes = 0, 0
 	if w.index, err = m.openIndex(store, 0); err != nil {

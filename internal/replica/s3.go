@@ -79,10 +79,12 @@ func (s *s3Store) explain(ctx context.Context, verb, key string, err error) erro
 		err = ErrNoKey
 	case refusal.StatusCode == http.StatusPreconditionFailed:
 		err = ErrKeyExists
+	case refusal.StatusCode >= http.StatusBadGateway && refusal.StatusCode <= http.StatusGatewayTimeout:
+		err = fmt.Errorf("%w, but for %d %.*q", ErrNoAnswer, refusal.StatusCode, maxComplaint, s.target.redact(refusal.Code+": "+refusal.Message))
 	case refusal.StatusCode != 0:
 		err = fmt.Errorf("the store answers %d %.*q", refusal.StatusCode, maxComplaint, s.target.redact(refusal.Code+": "+refusal.Message))
 	default:
-		err = fmt.Errorf("the store does not answer: %.*q", maxComplaint, s.target.redact(err.Error()))
+		err = fmt.Errorf("%w: %.*q", ErrNoAnswer, maxComplaint, s.target.redact(err.Error()))
 	}
 	return fmt.Errorf("%s s3://%s/%s%s: %w", verb, s.bucket, s.prefix, key, err)
 }

@@ -3,6 +3,9 @@ package replica
 import (
 	"context"
 	"errors"
+	"time"
+
+	"shoal/internal/pace"
 )
 
 // A Store holds objects. A write that has returned is durable, and is seen by all later calls.
@@ -23,7 +26,25 @@ var (
 	// These are for a Store to return.
 	ErrNoKey     = errors.New("no such object")
 	ErrKeyExists = errors.New("the object exists")
+	ErrNoAnswer  = errors.New("the store does not answer")
 )
+
+// A patientStore reads on through an outage of up to outagePatience. It is for a restore, which cannot be resumed.
+type patientStore struct{ Store }
+
+const outagePatience, outagePoll = 5 * time.Minute, 2 * time.Second
+
+func (s patientStore) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	for began := time.Now(); ; {
+		data, err := s.Store.Get(ctx, key, offset, length)
+		if !errors.Is(err, ErrNoAnswer) || time.Since(began) > outagePatience {
+			return data, err
+		}
+		if err := pace.Sleep(ctx, outagePoll); err != nil {
+			return nil, err
+		}
+	}
+}
 
 func ignoring(err, expected error) error {
 	if errors.Is(err, expected) {

@@ -65,10 +65,28 @@ Half a second of each is the deletion of the last snapshot. A change costs the l
 Against SeaweedFS 4.18 on loopback, with 530 MiB in 2,139 files: the first copy took 3.8 s, `verify` 1.1 s and the restore 2.1 s. A renamed directory sent 6.8 KiB, and an append to a file of 512 MiB sent 6.5 KiB.
 It honours `If-None-Match`. Killed runs, a killed server and flipped bytes in its volumes each left or named what they should. Out of volumes, it did not refuse a PUT but held it, until the run was stopped after a minute. The last copy was sound.
 In that run one checksum over the restored tree differed from that of the *live* tree, and the details were not kept. Three repeats, one with the same files, differed from neither the snapshot nor the live tree.
-The guess is the mtime of a busy directory, which follows the clock after the snapshot.
+A later test showed that symptom three times in four: a directory that was filled just before the snapshot has a live mtime that runs on for another second (WEEK6). A restore has the snapshot's.
+
+## What an attack has changed
+
+Restores were compared with their snapshots through native mounts and boto3: once for each odd case, and 19 times amid random changes of names, bytes, links, clones and the trash.
+A schedule also ran under such changes while front-ends and enclosures of both clusters were killed.
+
+| Found | Cause | Now |
+|---|---|---|
+| A copy passed `verify`, and its restore failed, if the project's top had a `.trash` of its own | That name is reserved in a project, which a restore makes first | A restore may make it, as it may `.snapshot`. Making the project last would have to adopt every file |
+| A file written over NFS came back without its S3 tags, its `Content-Type` and `x-amz-meta-mtime` | The restore dropped its metadata, and gave it a tag, which hides the mtime | It keeps what S3 had shown. A last byte of the tag says that it is derived, and older builds ignore that. A stored mtime would have outlived a `touch` |
+| A frozen full run's manifest arrived after its number had expired. The next expiry deleted packs that the newest copy needed | Only that run withdrew it, and its session had ended | A manifest decides no deletion unless the next is made from it, or is full |
+| A full copy over a damaged one could not be resumed | The damage was looked for first | A run without `--full` resumes it. One with the flag trusts nothing, not even that |
+| A store that was away for a few seconds ended a restore, which then deleted all that it had made | Six attempts | It waits five minutes |
+| A schedule that moved to another endpoint left its snapshot for ever | The snapshots' names come from the endpoint | The next run deletes it |
+| `shoal clone` of a directory of 100,000 names failed at its end | The restore's own bug, above | The same cure |
+| A command waited without limit for its record in the history, if that write was in doubt | Such a swap ends only with the session | The wait ends on time |
+
+One difference is no fault. A restored file can show a hole where its source shows zeros, since a mount looks for holes only if the inode's count of them is not 0, and that count errs low.
 
 ## Left open
 
-- A pack stays whole while any of its bytes are in use. A restore that is killed starts again. One process does all of a run.
+- A pack stays whole while any of its bytes are in use. A restore that is killed starts again, and so does the copy of one large file. One process does all of a run.
 - A manifest lists the packs that hold live nodes, at 36 bytes each. That can grow by one with each run, until a full copy.
 - A copy is not encrypted, and its checksums find accidents, not forgeries.

@@ -2,6 +2,7 @@ package projects
 
 import (
 	"errors"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -82,4 +83,26 @@ func TestARestoreHasTheNamesThatTheProjectHasSinceReserved(t *testing.T) {
 			l.expectCopy(store, 0, l.portrait("/p"))
 		})
 	}
+}
+
+func TestARestoreWaitsOutAShortOutageOfTheStore(t *testing.T) {
+	playWithoutUpkeep(t, func(l *lab) {
+		store := new(replicatest.Store)
+		want := l.withTwoCopies(store)
+		restore := func(outage time.Duration) error {
+			ends := time.Now().Add(outage)
+			store.Intercept(func(_ bool, key string) error {
+				if strings.HasPrefix(key, "packs/") && time.Now().Before(ends) {
+					return replica.ErrNoAnswer
+				}
+				return nil
+			})
+			return errorOf(replica.Restore(l.Context(), l.b.FS, store, replica.Choice{}, "/restored"))
+		}
+		l.expectError("a long outage", restore(time.Hour), replica.ErrNoAnswer)
+		l.Must(restore(time.Minute))
+		if got := l.portrait("/restored"); !maps.Equal(got, want) {
+			l.Errorf("the restore is\n%v, want\n%v", got, want)
+		}
+	})
 }
