@@ -69,7 +69,7 @@ A later test showed that symptom three times in four: a directory that was fille
 
 ## What an attack has changed
 
-Restores were compared with their snapshots through native mounts and boto3: once for each odd case, and 19 times amid random changes of names, bytes, links, clones and the trash.
+Restores were compared with their snapshots through native mounts and boto3: once for each odd case, and 20 times amid random changes of names, bytes, links, clones and the trash.
 A schedule also ran under such changes while front-ends and enclosures of both clusters were killed.
 
 | Found | Cause | Now |
