@@ -187,7 +187,9 @@ func (m *member) round(ctx context.Context) error {
 	failures = append(failures, m.dropMembers(ctx, p))
 	m.judge(p)
 	m.listen(p)
-	for i, heir := range m.plan(p) {
+	heirs := m.plan(p)
+	m.substitute(p.claims, heirs)
+	for i, heir := range heirs {
 		c := p.claims[i]
 		if err := m.tend(ctx, c, heir, flows[c.addr]); err != errMoved && err != errDoubt {
 			failures = append(failures, err)

@@ -59,6 +59,7 @@ type station struct {
 	dropsRequests, dropsReplies bool
 	// lastMoment, if valid, is a client whose handshake ends just as an address is lowered.
 	lastMoment netip.AddrPort
+	untracked  []flow // the kernel has these at every address
 	onRaise    func() // is called once, when it next begins to answer at an address
 }
 
@@ -117,7 +118,7 @@ func (s *station) flows(addr netip.Addr) ([]flow, error) {
 	if s.lastMoment.IsValid() && s.holders[addr] != s {
 		flows = append(flows, flow{s.lastMoment, 9000})
 	}
-	return flows, nil
+	return append(flows, s.untracked...), nil
 }
 
 func (s *station) check() error {

@@ -1,7 +1,7 @@
 package floating
 
 import (
-	"errors"
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"net"
@@ -19,9 +19,9 @@ import (
 // With no fault that must not happen to them. So neither a hand-over nor the evening of the shares afterwards moves an
 // address, unless each of its connections is known to survive that.
 //
-// To look first and then lower the address would miss a client that connects in between. So it is lowered first, after
-// which no handshake can end. Then the kernel is asked, since it also knows the connections that have yet to be accepted,
-// and those that are closed but still sending. If it has any in doubt, the address is raised again. TCP makes up for what was dropped meanwhile.
+// The kernel is asked too, since it also knows the connections of other ports, those that have yet to be accepted, and those
+// that are closed but still sending. A client may connect just after that. So the address is lowered, after which no handshake can end,
+// and the kernel is asked once more. If it now has any in doubt, the address is raised again. TCP makes up for what was dropped meanwhile.
 
 const (
 	// declineFor is how long after its last hand-over a front-end takes its share again.
@@ -56,19 +56,29 @@ func (h *Host) survivors(addr netip.Addr) (flows map[flow]bool, areAll bool) {
 	return flows, true
 }
 
-// lowerIfHarmless stops answering at an address, unless that would break a connection that might not survive it.
-// Its claim must have been read after asOf.
-func (h *Host) lowerIfHarmless(addr netip.Addr, asOf time.Time) (isLowered bool, _ error) {
+// isHarmless reports whether a move would now break only connections that survive it.
+func (h *Host) isHarmless(addr netip.Addr) (bool, error) {
 	survivors, areAll := h.survivors(addr)
 	if !areAll {
 		return false, nil
 	}
-	h.lower(addr)
 	open, err := h.kernelFlows(addr)
-	if err == nil && !slices.ContainsFunc(open, func(f flow) bool { return !survivors[f] }) {
+	return err == nil && !slices.ContainsFunc(open, func(f flow) bool { return !survivors[f] }), err
+}
+
+// lowerIfHarmless reports whether an address may move, and if so leaves it lowered. Its claim must have been read after asOf.
+// One that a doubt has lowered still has its connections.
+func (h *Host) lowerIfHarmless(addr netip.Addr, asOf time.Time) (bool, error) {
+	wasRaised := h.answers(addr)
+	isHarmless, err := h.isHarmless(addr)
+	if !isHarmless || !wasRaised {
+		return isHarmless, err
+	}
+	h.lower(addr)
+	if isHarmless, err = h.isHarmless(addr); isHarmless {
 		return true, nil
 	}
-	return false, errors.Join(err, h.raise(addr, asOf))
+	return false, cmp.Or(err, h.raise(addr, asOf))
 }
 
 func (h *Host) kernelFlows(addr netip.Addr) ([]flow, error) {
@@ -83,11 +93,14 @@ func (h *Host) kernelFlows(addr netip.Addr) ([]flow, error) {
 
 // CanHandOver reports whether this front-end answers at a floating address, its clients would survive a move, and another would take it.
 func (h *Host) CanHandOver(addr netip.Addr) bool {
-	_, allSurvive := h.survivors(addr)
+	isHarmless, err := h.isHarmless(addr)
+	if err != nil {
+		h.logger.Warn("cannot hand over a floating address", "err", err)
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	_, isRaised := h.raised[addr]
-	return allSurvive && isRaised && h.handOvers.hasHeirs
+	return isHarmless && isRaised && h.handOvers.hasHeirs
 }
 
 // HandOver gives an address to another front-end, if one will take it.
@@ -125,13 +138,49 @@ func (h *Host) unwanted(hasHeirs bool) []netip.Addr {
 	return slices.Collect(maps.Keys(h.handOvers.askedAt))
 }
 
+// movesByChoice is false if front-ends have come or gone since the last hand-over. Any address may then move.
+func (m *member) movesByChoice() bool { return m.declineSeen.After(m.ableSince) }
+
+// isGoing reports whether an address has been vacated for an heir.
+func (m *member) isGoing(addr netip.Addr) bool {
+	t := m.tenures[addr]
+	return t != nil && !t.lowered.IsZero()
+}
+
 // mayPart reports whether an address that this session wants to give away may go now. If so, it may have been lowered.
-// Any may go if front-ends have come or gone since the last hand-over.
 func (m *member) mayPart(addr netip.Addr) (bool, error) {
-	if !m.declineSeen.After(m.ableSince) || !m.host.answers(addr) {
+	if !m.movesByChoice() || m.isGoing(addr) {
 		return true, nil
 	}
 	return m.host.lowerIfHarmless(addr, m.termBegan)
+}
+
+// substitute changes a plan, so that this session evens the shares with addresses that can move. The spread always
+// picks the same ones, and an S3 client may keep those here for ever. Only a holder gives, so the others need not agree.
+func (m *member) substitute(claims []claim, heirs []cluster.SessionID) {
+	if !m.movesByChoice() || m.namedDecline {
+		return
+	}
+	self := m.session.ID()
+	canMove := func(addr netip.Addr) bool {
+		isHarmless, _ := m.host.isHarmless(addr) // mayPart reports a failure.
+		return isHarmless
+	}
+	swap := func(i int, suits func(netip.Addr) bool) bool {
+		for j, c := range claims {
+			if c.holder == self && heirs[j] == self && suits(c.addr) {
+				heirs[i], heirs[j] = self, heirs[i]
+				return true
+			}
+		}
+		return false
+	}
+	for i, heir := range slices.Clone(heirs) {
+		c := claims[i]
+		if c.holder == self && heir != self && !m.isGoing(c.addr) && !swap(i, m.isGoing) && !canMove(c.addr) {
+			swap(i, canMove)
+		}
+	}
 }
 
 // plan returns who should hold each address.

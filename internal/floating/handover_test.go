@@ -119,6 +119,65 @@ func TestAnAddressStaysForAClientThatConnectsAsItGoes(t *testing.T) {
 	})
 }
 
+// The manual gives S3 a part of the pool. Its clients never hang up.
+func TestAnAddressReturnsFromAnHeirThatServesS3AtAnother(t *testing.T) {
+	for ofS3 := range 3 {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSegment(t, 4)
+			stations := s.start(2)
+			s.after(rebalanced, 2, 2)
+			stations[0].handOver(1)
+			s.after(2*time.Second, 1, 3)
+			addr := slices.SortedFunc(slices.Values(stations[1].addresses()), netip.Addr.Compare)[ofS3]
+			stations[1].host.Track(openConn{local: netip.AddrPortFrom(addr, 9000)})
+			if moved := s.after(declineFor+rebalanced, 2, 2); moved != 1 || !stations[1].host.answers(addr) {
+				t.Errorf("%d addresses moved, and the heir has %v; want one, and not %v", moved, stations[1].addresses(), addr)
+			}
+		})
+	}
+}
+
+// A front-end lowers all its addresses whenever it is in doubt, but keeps their connections.
+func TestAPauseLetsNoAddressGoThatMustStay(t *testing.T) {
+	for delay := time.Duration(0); delay < roundInterval; delay += vouchInterval / 2 {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSegment(t, 4)
+			stations := s.start(2)
+			s.after(rebalanced, 2, 2)
+			stations[0].handOver(1)
+			s.after(2*time.Second, 1, 3)
+			heir := stations[1]
+			for _, addr := range heir.addresses() {
+				heir.host.Track(openConn{local: netip.AddrPortFrom(addr, 9000)})
+			}
+			s.after(declineFor+rebalanced+delay, 1, 3)
+			heir.host.vouch(errPaused)
+			s.after(rebalanced, 1, 3)
+		})
+	}
+}
+
+// The kernel also has the connections of the portmapper, of the admin port and of other programs.
+func TestAnAddressIsNotLoweredForAConnectionThatOnlyTheKernelKnows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSegment(t, 4)
+		stations := s.start(2)
+		s.after(rebalanced, 2, 2)
+		stations[0].handOver(1)
+		s.after(2*time.Second, 1, 3)
+		heir := stations[1]
+		s.mu.Lock()
+		heir.untracked = []flow{{netip.MustParseAddrPort("10.0.0.21:5000"), 9002}}
+		s.mu.Unlock()
+		if heir.host.CanHandOver(heir.addresses()[0]) {
+			t.Error("its other clients would be stopped for a hand-over that cannot be made")
+		}
+		if raises := s.after(declineFor+rebalanced, 1, 3); raises != 0 {
+			t.Errorf("addresses were lowered and raised %d times", raises)
+		}
+	})
+}
+
 func TestAddressesStayAwayForAsLongAsTheyAreKeptAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSegment(t, 4)

@@ -129,6 +129,26 @@ func TestAWeakFrontendThatRecoversKeepsItsNextClients(t *testing.T) {
 	})
 }
 
+func TestAWeakFrontendTakesClientsOnceItsFellowsHaveGone(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		weak := w.nodes[0]
+		weak.speed = fullSpeed / 8
+		w.addWriters(evenly, 0)
+		for !weak.WantsNoClients() {
+			if w.advance() == 0 {
+				t.Fatal("it never asked for no clients")
+			}
+		}
+		w.mu.Lock()
+		w.nodes = w.nodes[:1]
+		w.mu.Unlock()
+		time.Sleep(2 * lookInterval)
+		if weak.WantsNoClients() {
+			t.Error("the last front-end wants no clients")
+		}
+	})
+}
+
 func TestTicksAreReadFromTheKernel(t *testing.T) {
 	if got := parseTicks("cpu  1 20 300 9 9 4000 50000 77 0 0\ncpu0 1"); got != (Ticks{Used: 54321, Stolen: 77}) {
 		t.Errorf("got %+v", got)

@@ -51,7 +51,7 @@ type Shedder struct {
 	Ticks func() Ticks
 
 	asideSince     atomic.Pointer[time.Time] // or nil
-	shedsAll       atomic.Bool               // while it is weak
+	shedsAll       atomic.Bool               // while it is weak, and a fellow does far better
 	received, sent meter
 
 	mu    sync.Mutex
@@ -103,11 +103,13 @@ func (s *Shedder) Run(ctx context.Context, fellows Fellows) {
 func (s *Shedder) look(fellows Fellows) {
 	own := s.measure()
 	var reports []Report
-	if own.isFull() || own.Withheld > 1-backAbove || own.IsAside {
+	if own.isFull() || own.Withheld > 1-backAbove || own.IsAside || s.isWeak(own) {
 		reports = slices.DeleteFunc(fellows.Reports(), func(r Report) bool { return r.Age > oldestReport })
 	}
 	s.chooseSide(own.Load, reports)
 	fellows.Tell(own.Load)
+	// A weak one is so for a while, whatever becomes of its fellows. But somebody must take new clients.
+	hasBetter := slices.ContainsFunc(reports, func(r Report) bool { return !r.IsAside && r.Rate > slowBy*own.Rate })
 	if len(s.parting) > 0 {
 		s.part()
 	}
@@ -116,7 +118,7 @@ func (s *Shedder) look(fellows Fellows) {
 		v = s.judgeNowAndThen(own, reports)
 	}
 	v = s.confirm(own, v)
-	s.shedsAll.Store(s.isWeak(own))
+	s.shedsAll.Store(s.isWeak(own) && hasBetter)
 	surplusGauge.Set(v.surplus)
 	if v.surplus == 0 || own.at.Before(s.dueAt) {
 		return

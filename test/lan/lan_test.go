@@ -43,6 +43,13 @@ func TestAHolderThatStuttersUndoesNoAckedWrite(t *testing.T) {
 	runScript(t, "stuttering-holder.sh")
 }
 
+func TestAHandOverAndItsReturnKeepThePromises(t *testing.T) {
+	skipUnlessLong(t)
+	for _, fault := range []string{"none", "freeze"} {
+		t.Run(fault, func(t *testing.T) { runScript(t, "hand-over-and-return.sh "+fault, "tc") })
+	}
+}
+
 func TestAnAddressLeavesAHolderThatNoClientCanReach(t *testing.T) {
 	skipUnlessLong(t)
 	runScript(t, "deaf-holder.sh")

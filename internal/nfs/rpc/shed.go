@@ -60,12 +60,14 @@ func (c *conn) noteCaller(h *Header, credential *Credential) {
 }
 
 // beginTransfer is for each large call.
-func (c *conn) beginTransfer() {
-	if c.mustStay || c.server.shedding == nil {
-		c.shed.Begin(nil)
-	} else {
-		c.shed.Begin(closingExit{c})
+func (c *conn) beginTransfer() { c.shed.Begin(c.exit()) }
+
+// exit is nil for a connection that cannot leave. With no balancer, a fragile one keeps its address here.
+func (c *conn) exit() shed.Exit {
+	if how := c.server.shedding; how == nil || c.mustStay || c.isFragile && !how.IsBehindBalancer {
+		return nil
 	}
+	return closingExit{c}
 }
 
 type closingExit struct{ *conn }

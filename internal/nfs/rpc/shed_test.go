@@ -183,6 +183,20 @@ func TestAConnectionSurvivesAMoveOnlyIfAllItsCallersAreKnownTo(t *testing.T) {
 	}
 }
 
+// A client may connect after its address has been chosen to go. If it keeps that here, it would be stopped in vain.
+func TestOnlyAConnectionThatSurvivesAMoveIsStoppedForOne(t *testing.T) {
+	c := &conn{server: &Server{shedding: new(Shedding)}}
+	if c.exit() == nil {
+		t.Error("one that survives cannot leave")
+	}
+	if c.isFragile = true; c.exit() != nil {
+		t.Error("one that does not survive can leave with its address")
+	}
+	if c.server.Shed(anyClient); c.exit() == nil {
+		t.Error("it cannot leave through a balancer")
+	}
+}
+
 func TestAFrontendThatStandsAsideLetsGoOfSmallCallersOnlyBehindABalancer(t *testing.T) {
 	var shedder shed.Shedder
 	connect := func(how Shedding) (client, *fixture) {
