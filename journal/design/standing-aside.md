@@ -53,7 +53,7 @@ These were built together, and not timed one by one. In the model of `shed_test.
 
 ## Handing over an address
 
-The old check missed a client that connected as the address went, or waited to be accepted. The address is now lowered first, and then the kernel lists its sockets. If any is not known to be Linux's or Shoal's, it is raised again.
+The old check missed a client that connected as the address went, or waited to be accepted. The kernel now lists the address's sockets, both before it is lowered and after. If any is not known to be Linux's or Shoal's, it is raised again.
 The return after a minute does the same. A filter on the listener that drops new handshakes would also do, but the listing is needed anyway, for connections that are closed and still sending.
 
 - A client made 1,219 short S3 connections to the slow front-ends' eight addresses, through their hand-overs and the return of the shares. None was reset.
@@ -61,6 +61,24 @@ The return after a minute does the same. A filter on the listener that drops new
   The last file ended after 26.5 s, where the slow link alone would need 37.
 
 A return still drains nothing, so it resets Linux's calls, as any other move does. An address that has a lasting S3 connection never moves, so the manual gives S3 its own.
+
+### What another tester found
+
+[The second trial](shedding-on-trial.md#the-second-trial) had asked for a fault test too. It is now `test/lan/hand-over-and-return.sh`: 27 or 36 clients overwrite, make directories and hold locks through a hand-over and its return.
+In one variant whoever gives an address up is frozen at that moment. No write landed late, no change took effect twice, no lock was lost, and in the other variant no S3 connection was reset. These were mended first:
+
+| What went wrong | Now |
+|---|---|
+| A pause lowers every address, and one that was lowered counted as free to go. So a hiccup of an heir reset the S3 clients for which a return was waiting | It is checked like any other |
+| An heir always gave back its highest address. If that was S3's, as the manual's layout makes likely, nothing ever returned: real processes stayed at shares of 4, 1 and 7 | It gives one that can move |
+| A connection that only the kernel knew, as to the portmapper, had its address lowered and raised five times a second for as long as it lasted | The kernel is also asked beforehand |
+| libnfs was stopped for 5 s if it joined an address that had been chosen to go. Only read | It has no exit there |
+| A weak front-end said 404 for 10 s, even if it was the last one alive | Only while a fellow moves twice as much |
+
+Linux 6.1, with mounts that could only come back as behind a hash, was let go once by a front-end that stood aside, and then stayed. Every byte was right.
+
+If each address of an heir has an S3 client, the shares still stay uneven. They are then evened without regard to those clients when a front-end next comes or goes.
+With all its clients on one host, a link at a quarter was sometimes not blamed for a minute.
 
 ## Figures
 

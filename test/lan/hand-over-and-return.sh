@@ -14,8 +14,10 @@ is_even() { [[ $("$shoal" address list --json | jq -c '[group_by(.frontend)[] | 
 "$shoal" address add 10.0.8.1-10.0.8.12 >/dev/null 2>&1
 ip -n client route add 10.0.8.0/24 dev eth0
 export $("$shoal" key create k --uid 0 --gid 0 --grant '*=read-write' 2>/dev/null)
+# A front-end would blame a few slow hosts, and not its own link.
+for n in {130..165}; do ip -n client addr add 10.0.2.$n/24 dev eth0; done
 eventually is_even
-for n in 0 1 2; do tc qdisc add dev fe$n-lan root tbf rate $((n ? 1200 : 250))kbps burst 32k limit 128k; done
+for n in 0 1 2; do tc qdisc add dev fe$n-lan root tbf rate $((n ? 4000 : 1000))kbps burst 32k limit 128k; done
 
 cat >$tmp/trial.py <<'END'
 import itertools, os, signal, struct, subprocess, sys, threading, time
@@ -39,13 +41,14 @@ def freeze(n):
 
 ended, wrongs, calls, resets = threading.Event(), [], itertools.count(), itertools.count()
 threading.excepthook = lambda failure: wrongs.append(f'{failure.thread.name}: {failure.exc_value!r}')
-def overwrite(address, name):
-    client = Client(address, name, b'owner')  # With Linux's label, each random xid would pass for another machine.
+def overwrite(address, source):
+    name = f'host-{source}'
+    client = Client(address, name, b'owner', source)  # With Linux's label, each random xid would pass for another machine.
     file = client.create(name)
     assert client.lock(file) == 'granted', 'a new file was locked'
     for n in itertools.count(1):
         socket, stamp = client.socket, struct.pack('>Q', n)
-        client.write(file, 0, stamp * (16 << 10))
+        client.write(file, 0, stamp * (128 << 10))
         status = client.call(100003, 3, 9, opaque(client.dir) + opaque(f'{name}.{n}'.encode()) + bytes(24))[:4]
         assert status == bytes(4), f'mkdir {n} got {status.hex()}'
         next(calls)
@@ -69,14 +72,14 @@ def put(address, keeps_connection):
 
 of_s3 = [] if freezes else [held(n)[-1] for n in range(3)]
 jobs = [(put, address, keeps) for address in of_s3 for keeps in (True, False)]
-jobs += [(overwrite, address, f'host{i}-{address}') for address in pool if address not in of_s3 for i in range(3)]
+jobs += [(overwrite, address, f'10.0.2.{130 + 3 * n + i}') for n, address in enumerate(pool) if address not in of_s3 for i in range(3)]
 threads = [threading.Thread(target=job, args=args, name=f'{job.__name__} {args}', daemon=True) for job, *args in jobs]
 for thread in threads: thread.start()
 
 if not await_that(lambda: len(held(0)) < 4, 60): sys.exit('nothing was handed over')
 freeze(0)
 time.sleep(5)
-subprocess.run('nsenter --net=/proc/1/ns/net tc qdisc change dev fe0-lan root tbf rate 1200kbps burst 32k limit 128k'.split(), check=True)
+subprocess.run('nsenter --net=/proc/1/ns/net tc qdisc change dev fe0-lan root tbf rate 4000kbps burst 32k limit 128k'.split(), check=True)
 time.sleep(10)
 shares = [len(held(n)) for n in range(3)]
 if shares == [4, 4, 4]: sys.exit('the shares were even again at once')

@@ -3,9 +3,9 @@ import random, socket, struct, time
 def opaque(b): return struct.pack('>I', len(b)) + b + bytes(-len(b) % 4)
 class Client:
     """Like a hard mount, it never gives up. It sends a call again when its connection breaks, or after 20 s."""
-    def __init__(self, server, name='client', label=None):
+    def __init__(self, server, name='client', label=None, source=''):
         self.label = label or b'0@' + name.encode()  # as Linux labels the owner of a lock
-        self.server, self.name, self.socket = server, name.encode(), None
+        self.server, self.source, self.name, self.socket = server, source, name.encode(), None
         reply = self.call(100005, 3, 1, opaque(b'/b'))
         self.dir = reply[8:8 + reply[7]]
     def record(self, program, version, procedure, args):
@@ -16,7 +16,7 @@ class Client:
         record = self.record(*what)
         while True:
             try:
-                self.socket = self.socket or socket.create_connection((self.server, 2049))
+                self.socket = self.socket or socket.create_connection((self.server, 2049), source_address=(self.source, 0) if self.source else None)
                 self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack('qq', 20, 0))
                 self.socket.sendall(record)
                 (mark,) = struct.unpack('>I', self.socket.recv(4, socket.MSG_WAITALL))
