@@ -194,8 +194,8 @@ func inodeOfKey(key []byte) (ino Ino) {
 	switch {
 	case len(key) >= schema.InodeKeySize && key[0] == keyspace.Inodes, len(key) >= schema.LaneKeySize && key[0] == keyspace.Lanes:
 		ino, _, _ = schema.ParseKey(key)
-	case len(key) == len(uploadKey(0, 0)) && key[0] == keyspace.Uploads:
-		_, ino = parseUploadKey(key)
+	case schema.IsUploadKey(key):
+		ino = schema.IDOfUpload(key)
 	}
 	return ino
 }

@@ -19,7 +19,7 @@ type Ranges struct {
 }
 
 // maxLeavesAhead bounds the leaves that ScanEach reads at once.
-const maxLeavesAhead = 512
+const maxLeavesAhead = 1024
 
 // ScanEach is Scan for one range after another. When it comes to a leaf that the view
 // lacks, it reads the next so many in one round trip, and four times as many the next time.
@@ -110,7 +110,7 @@ func (v *View) WouldRead(key []byte) bool { return v.guess == nil && !v.isPast(k
 // NextWithin returns where a range goes on in another leaf, if its first leaf is held and has at most n of its records.
 func (v *View) NextWithin(r Range, n int) []byte {
 	i, held := v.search(r.From)
-	if !held || reaches(v.leaves[i-1], r.To) {
+	if !held || reaches(v.leaves[i-1].Leaf, r.To) {
 		return nil
 	}
 	leaf := v.leaves[i-1]
