@@ -1,6 +1,6 @@
 # Many ranks that read one file
 
-*2027-01-11. In force.* Once a front-end has had three reads of one place in a file, that file's readers share their fetches. The bytes are kept by their place in a stripe, for 5 s.
+*2027-01-10. In force.* Once a front-end has had three reads of one place in a file, that file's readers share their fetches. The bytes are kept by their place in a stripe, for 5 s.
 No format changes. The code is package `fs/popular`.
 
 ## The problem

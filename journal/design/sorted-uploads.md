@@ -1,6 +1,6 @@
 # Uploads in the order of their keys
 
-*2027-01-11. In force with the feature `sorted-uploads`.* The record of a multipart upload has the start of its S3 key in its own key, within its session's shard. A page of ListMultipartUploads seeks in each shard.
+*2027-01-10. In force with the feature `sorted-uploads`.* The record of a multipart upload has the start of its S3 key in its own key, within its session's shard. A page of ListMultipartUploads seeks in each shard.
 The code is `fs/object_uploadlist.go`, `fs/schema/upload.go`, and `uploadPage.seek` in `s3/upload.go`.
 
 ## The problem

@@ -1,6 +1,6 @@
 # Where a sample waits during a save, and what a restore spends
 
-*2027-01-11.* Nothing was changed for these. They say what stands in the way.
+*2027-01-10.* Nothing was changed for these. They say what stands in the way.
 
 ## The samples' p99 on 32 cores
 

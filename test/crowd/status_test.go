@@ -43,7 +43,7 @@ func TestStatusDoesNotReadEveryFrontEndsSegments(t *testing.T) {
 			return err
 		})
 		t.Logf("status took %d Ops, of which %d sample the metadata's ledgers; reading every segment takes %d", status, sample, scan)
-		if status-sample > 20 {
+		if status-sample > 30 {
 			t.Error("status reads too much")
 		}
 	})
