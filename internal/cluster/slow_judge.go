@@ -82,9 +82,11 @@ func (s *Session) avoid(e EnclosureID, tried uint64, replaced ...EnclosureID) {
 	})
 }
 
+// failsTrial reports whether an avoided enclosure is still slow, by either rule that can have it avoided.
 func (s *Session) failsTrial(e EnclosureID) bool {
-	isSlow, err := s.newTrial(e).hold()
-	return isSlow || err != nil
+	t := s.newTrial(e)
+	isSlow, err := t.hold()
+	return isSlow || err != nil || t.m.Has(HungDrives) && t.syncsCrawl()
 }
 
 func sum(times []time.Duration) (total time.Duration) {
