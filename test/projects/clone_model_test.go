@@ -21,6 +21,7 @@ import (
 type family struct {
 	*lab
 	random    *rand.Rand
+	files     int
 	live      contents
 	snapshots map[string]contents
 }
@@ -35,7 +36,7 @@ func (f *family) pickSource(name string) (p, data string) {
 
 func (f *family) step() {
 	u := []user{f.a, f.b}[f.random.IntN(2)]
-	name, other, snapshot := fmt.Sprint("d/", f.random.IntN(4)), fmt.Sprint("d/", f.random.IntN(4)), fmt.Sprint(f.random.IntN(3))
+	name, other, snapshot := fmt.Sprint("d/", f.random.IntN(f.files)), fmt.Sprint("d/", f.random.IntN(f.files)), fmt.Sprint(f.random.IntN(3))
 	own := f.live[name]
 	from, source := f.pickSource(other)
 	noteCopy := func(err error, data string) {
@@ -91,7 +92,7 @@ func TestClonesAndSnapshotsAgainstAModel(t *testing.T) {
 			t.Parallel()
 			stack.Run(t, clustertest.Options{Seed: seed + 1, Enclosures: 3}, func(w *stack.World) {
 				l := &lab{w, user{w.Start().WithUpkeep(), root}, user{w.Start().WithUpkeep(), root}}
-				f := &family{l, rand.New(rand.NewPCG(seed, 0)), contents{}, map[string]contents{}}
+				f := &family{l, rand.New(rand.NewPCG(seed, 0)), 4, contents{}, map[string]contents{}}
 				l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.build("/p", "d/")))
 				for i := range 200 {
 					f.step()
