@@ -26,6 +26,7 @@ On 128 machines, two rounds of nine took 24 s, where the others took 12 to 19. O
 
 A full link or a starved host delays an answer from memory as much as a sync, and disks that pause together delay the fellows' syncs. So a sync counts only if it has taken 0.5 s, and eight times as long as both of those.
 The slowest drive decides, since pages wait for that. So one crawling drive has its whole enclosure avoided.
+It must pass this trial to return, too. At first it needed only the judge's, which goes by the quickest drive, so it came back after each hold-down and stalled the writers again.
 
 ## What each part gains
 
@@ -56,4 +57,5 @@ On real processes, each one run on four busy cores:
 
 - Syncs of under 0.5 s are left to the judge.
 - The small trial gives no enclosure the place of one that is avoided already.
+- Of four enclosures, two that crawl are each other's excuse, and neither is avoided.
 - An idle disk may pass the trials for its return, and crawl again under load. Each relapse then costs those 3 s, at intervals that double.

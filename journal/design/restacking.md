@@ -53,6 +53,16 @@ This had four cores of a busy machine. Upkeep had copied 786 MB for 600, all of 
 
 The price is that the corpus is written twice, whether or not anybody reads it. Files of 1 MiB or more are left as they are.
 
+## Is it safe, and does it end?
+
+The simulation is too short to restack. These checks found no loss.
+
+| Check | Runs |
+|---|---|
+| `TestRestackingAgainstAModel`: the copier is killed or paused in mid-copy, while its files are changed, cloned, snapshotted and deleted. The copying must then end | 52 seeds. In 8 more the cleaner came first |
+| The simulation, on a build that closes segments every 0.2 s and restacks most of them at once | 320 seeds, with unstable writes, hung drives and slow enclosures |
+| Mixed sizes, restacked until nothing was scattered, on 3 to 12 enclosures | 64 seeds. None needed a second copy |
+
 ## A checkpoint that is being deleted
 
 From 94% full, cleaning has no patience. In virtual time it copied 179 of 966 files while they were being deleted over 8 s.

@@ -49,6 +49,9 @@ On 128 machines the options took turns on one cluster, and the rounds were noisy
 
 Where the CPU is the limit it cost nothing that showed. Ten front-ends on four busy cores took 6.3, 6.0 and 7.3 CPU-seconds for a GB, against 6.5, 7.2 and 7.5.
 
+Behind ragged links it made no difference. Four front-ends saved 1.5 GiB over 24 links of 15 MB/s, and reached 78, 79 and 81% of the roofline, against 82, 74 and 79% before.
+On starved cores it reached 46%, against 51%. That has not been repeated on a quiet machine.
+
 ## What stands in the way
 
 - A slow enclosure is skipped only once a strip is 200 ms late, so the first stripes all wait for it.
