@@ -49,7 +49,7 @@ type (
 	stepID  uint32
 )
 
-// A diary is the cell's value: the updates applied so far, a hex digit each.
+// A diary is the cell's value: the updates applied so far, a hex digit each. A scenario may have eight, with that of a probe.
 type diary uint32
 
 func (d diary) has(entry uint8) bool { return d != 0 && (uint8(d&15) == entry || (d >> 4).has(entry)) }

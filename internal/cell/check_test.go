@@ -47,6 +47,8 @@ const (
 	owned     origin = "owned"   // by the first session, so that the others take two steps
 	contended origin = "shared"  // so that all do
 	emptied   origin = "emptied" // quiet, and then two members were emptied
+	piled     origin = "piled"   // shared, and then two writers died whose pipelined updates only the first member has
+	split     origin = "split"   // piled, and the others have a rival of the earlier one, which went to all at once
 )
 
 // plot reads a scenario's fields, which colons separate. A star is any fault that
@@ -242,7 +244,7 @@ func newChecker(s scenario) (*checker, world) {
 	page := new(image)
 	if k.blank = k.bytesID(page[:]); s.origin != unwritten {
 		k.firstCounter = 10
-		if writer := map[origin]cluster.SessionID{owned: 1, contended: 9}[s.origin]; writer != 0 {
+		if writer := map[origin]cluster.SessionID{owned: 1, contended: 9, piled: 9, split: 9}[s.origin]; writer != 0 {
 			page.addReceipt(writer, k.firstCounter)
 		}
 		page.seal(group{Group: new(c.group()), m: new(cluster.Map), addr: checked}, k.firstCounter, 9, 0)
@@ -260,6 +262,9 @@ func newChecker(s scenario) (*checker, world) {
 	}
 	if s.policy != sketched {
 		k.adoptPolicy(&w)
+	}
+	if s.origin == piled || s.origin == split {
+		k.pileUp(&w)
 	}
 	if s.origin == emptied {
 		k.inflict(&w, emptying, 0, 0)

@@ -1,6 +1,7 @@
 package cell_test
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -144,5 +145,66 @@ func TestAnUpdateGoesOnFromWhatHasChangedSinceItsScout(t *testing.T) {
 		s.add(s.a, 3)
 		s.add(s.b, 4)
 		s.expect(s.a, 1, 2, 3, 4)
+	})
+}
+
+// This is the bound that the known issues give for LIMIT11. The old disk is from each place between two multiples of the depth.
+func TestWithThreeDrivesAtFaultAPageGoesBackByAtMostSixteenUpdates(t *testing.T) {
+	t.Parallel()
+	const depth = 16
+	for _, isReissued := range []bool{false, true} {
+		for kept := range uint32(depth) {
+			playOn(t, clustertest.Options{}, func(s *scene) {
+				var old sim.Snapshot
+				for entry := range kept + depth + 1 {
+					if entry == kept {
+						old = s.members[2].Snapshot()
+					}
+					time.Sleep(hintsAge)
+					s.add([]*frontend{s.a, s.b}[entry%2], entry)
+				}
+				if isReissued {
+					s.members[0].RollBack(s.members[0].Snapshot())
+					letTheMapNotice()
+					s.settle(s.b)
+					s.Rebuild(s.b.session, s.b.Store)
+				}
+				s.members[2].RollBack(old)
+				letTheMapNotice()
+				s.rotAlike(5000)
+				if page, err := join(s.World).Read(s.Context(), s.addr); err == nil {
+					s.Errorf("the page went back from %d entries to %v", kept+depth+1, entries(page))
+				} else if !errors.Is(err, cell.ErrDamaged) {
+					s.Error(err)
+				}
+			})
+		}
+	}
+}
+
+// The writers' swaps of the last member never land, so it is three versions behind through no fault of its own.
+func TestTwoRottenCopiesOfPipelinedUpdatesDoNotCondemnTheThird(t *testing.T) {
+	playShared(t, func(s *scene) {
+		acked := s.members[2].page()
+		var writers []*frontend
+		for range 3 {
+			writers = append(writers, join(s.World))
+		}
+		for _, f := range writers {
+			s.Must(refresh(f))
+			s.expect(f, 1, 2)
+		}
+		time.Sleep(hintsAge)
+		for i, f := range writers {
+			stack.Interrupt(f.host, f.host.PauseAfter(s.members[1].swapOf), s.adding(f, uint32(3+i)))
+			f.host.Kill()
+		}
+		if !slices.Equal(s.members[2].page(), acked) || slices.Equal(s.members[1].page(), acked) {
+			s.Fatal("the updates have not piled up")
+		}
+		s.members[2].RollBack(s.members[2].Snapshot()) // a restart
+		letTheMapNotice()
+		s.rotAlike(5000)
+		s.expect(join(s.World), 1, 2)
 	})
 }

@@ -17,6 +17,7 @@ No checksum vouches for those receipts. So one counts only if its counter lies b
 ## What is left
 
 The page goes back if the third lacks just one update, or if the rot has destroyed the receipts. `APageNeverGoesBackWithThreeDrivesAtFault` shows the first.
+Since [pipelined updates](../design/pipelined-updates.md), a sound drive can lack 16 updates of a shared page, so that page can go back by as many. `WithThreeDrivesAtFaultAPageGoesBackByAtMostSixteenUpdates` holds it to that.
 
 Refusing that too was built and run. The marked test then passed, but `TwoRottenCopiesOfTheNewestVersionArePiecedTogether/in_the_same_place` failed: a power cut in an update and two rotten drives lost the page for good.
 The drives hold the same bytes in both histories, so no reader can serve one and refuse the other. Telling them apart takes another write between each update and its ack.

@@ -30,4 +30,9 @@ A heartbeat has no bytes to spare. The epoch takes the place of the load, so nob
 A rack that takes front-ends with it stops the cluster as before. Five sentinels would mend that for three or four enclosures, and the two could be combined.
 Files that were striped over the three cannot be read in any case.
 
-The two tests `AfterThreeEnclosures` in `cell` play both cases on real sessions. The model of cells takes a fence as given, so the rule above is argued, and not checked there.
+## How it is checked
+
+- The two tests `AfterThreeEnclosures` in `cell` play both cases on real sessions.
+- `TheSessionsWordFencesOnlyMapsThatNobodyHas` runs the real rule on every history of three epochs, in which sessions join, leave, take new series and stop at any map. That is 45,576 states.
+  It fails without rule 3, and if a word of the epoch before is enough.
+- Rule 2 is only argued. It rests on a request never joining a round of reads that has begun.
