@@ -20,7 +20,6 @@ var pipelineScenarios = []string{
 	// Each of these fails without some rule. journal/design/pipelined-updates.md has the list.
 	"5>split:p,r::0:6",
 	"5>piled:p:B@0,B@0:0:4",
-	"5>piled:p,m:G@1,S@2,T@0,T@1:0:6",
 	"3>shared:p,p:S@2,R@0,R@1:0:2",
 	"5>piled:m:S,T,T:0:8",
 	"5>piled:p:B@0,S@2,R@0,R@1:0:8",
@@ -40,7 +39,9 @@ var largePipelineScenarios = []string{
 	"5>split:p:*L,*L:0:8",
 	"5>piled:p:SP,RT,RT:0:8",
 	"5>piled:p:BS,RG:1:8",
+	"5>piled:p,m:G@1.,S@2,T@0,T@1:0:5",
 	"5>piled:p,r::1:6",
+	"5>split:p,p::1:5",
 	"5>piled:t,t:E:0:4",
 	"5>piled:p,0:XBLZ:0:4",
 	"5>split:r,r:RGZL:0:6",

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"shoal/internal/cell"
 	"shoal/internal/cluster"
@@ -102,13 +103,32 @@ func (p peer) Step(_ int, random *rand.Rand) error {
 	return err
 }
 
+// A scoutingPeer sends scouts ahead of each step. Another worker of its session may take them, or update their cells first.
+type scoutingPeer struct{ peer }
+
+func (p scoutingPeer) Step(worker int, random *rand.Rand) error {
+	for _, r := range p.all {
+		defer p.cells.Scout(r.addr).End()
+	}
+	time.Sleep(time.Duration(random.Int64N(int64(hintsAge))))
+	return p.peer.Step(worker, random)
+}
+
 func TestCellsAreLinearizableAndUpdatedOnce(t *testing.T) {
+	stormRegisters(t, func(p peer) stack.Layer { return p })
+}
+
+func TestScoutedCellsAreLinearizableAndUpdatedOnce(t *testing.T) {
+	stormRegisters(t, func(p peer) stack.Layer { return scoutingPeer{p} })
+}
+
+func stormRegisters(t *testing.T, layerOf func(peer) stack.Layer) {
 	stack.EverySeed(t, func(w *stack.World, random *rand.Rand) {
 		judge, model := join(w), &registers{World: w}
 		for range 1 + random.IntN(3) {
 			model.all = append(model.all, &register{addr: judge.claim()})
 		}
-		w.Storm(random, func(s *cluster.Session) (stack.Layer, error) { return peer{model, s, cell.Open(s, 0)}, nil })
+		w.Storm(random, func(s *cluster.Session) (stack.Layer, error) { return layerOf(peer{model, s, cell.Open(s, 0)}), nil })
 		for _, r := range model.all {
 			_, violation, err := r.call(func() (*cell.Page, error) { return judge.Read(w.Context(), r.addr) })
 			w.Must(err)

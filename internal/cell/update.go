@@ -14,7 +14,7 @@ import (
 
 // An Edit changes a page's body in place, and says whether it did. It runs with
 // the other edits of its round, perhaps many times, so it must not block, and
-// only its last call counts.
+// only its last call counts. The others may see a body that the cell never comes to have.
 type Edit func(body []byte) (changed bool)
 
 // Update applies edit atomically, in one round trip or two, and returns a page that

@@ -34,7 +34,8 @@ Each member is still swapped from the base and from nothing else, so a version t
 | A swap that got no answer is decided by bumping the page to its counter | That may now be a leap, and is marked as pipelined |
 | An edit that changes nothing returns the page | It first reads all the members |
 
-**The price** lies beyond the promise. If two copies of a pipelined version rot, and the third drive is an old disk that lacks at most sixteen versions, the old one is used and an error is logged. That used to happen only if it lacked one.
+**The price** lies beyond the promise. If two copies of a pipelined version rot, and the third drive is an old disk that lacks at most sixteen versions, the old one is used and an error is logged. That used to happen only if it lacked one ([LIMIT11](../bugs/limit11-page-may-go-back.md)).
+Nor does `fsck` count such a copy as damaged, although it mends it.
 
 A swap can reach a member before its base does. That happened to 4% of them on real processes. It is sent once more, and 2% then go on to read all the members.
 
@@ -54,7 +55,28 @@ A swap can reach a member before its base does. That happened to 4% of them on r
 | Two, an eviction and a settle | 663,150 |
 | Two, and an outage under the real policy | 4,003,647 |
 
-It also passed 6,000 random walks with four sessions and up to twelve faults, and finds the loss on a drive that has no memory of its writes. Scouts are not in it, and a reader beside a fork and a pipelined update is too large for it. Those have tests on real sessions.
+It also passed 6,000 random walks with four sessions and up to twelve faults, and finds the loss on a drive that has no memory of its writes. Scouts are not in it. `ScoutedCellsAreLinearizableAndUpdatedOnce` has those in storms of faults.
+
+### Each rule removed
+
+A review removed each rule in turn, with `go test -overlay`. **The three scenarios that CI ran still passed without rules 1, 3 and 4,** since two writers and one fault never leave a member far behind.
+So the model has two more starts. In `piled`, the first member has the pipelined updates of two dead writers. In `split`, the others also have a rival of those.
+From either, one writer and any two faults of drives take under 200,000 states, and have no violation. Nothing was found in the code.
+
+| Rule removed | It fails in | With |
+|---|---|---|
+| 1. The base is of the present configuration | `5>piled:p:B@0,B@0:0:4` | An update that is applied twice |
+| 1. It is no reissue | `5>piled:p,m:G@1.,S@2,T@0,T@1:0:5`, with `-deep` | A page that is condemned after two faults |
+| 2. The first drive remembers its writes | `NoUpdateIsPipelinedOnAnEnclosureOfAnEarlierRelease`. The model shows the loss, but all its drives have notes | A lost update |
+| 3. Every sixteenth version has a complete base | `3>shared:p,p:S@2,R@0,R@1:0:2` | A condemned page |
+| 4. A version says that it was pipelined | `5>split:p,r::0:6` | A read that is undone |
+| A reader passes it only for an ordered version | The same | The same |
+| ...which is of the present configuration; and only if it is on the first member | None that was tried | |
+| A reissue keeps that flag | `5>piled:m:S,T,T:0:8` | A condemned page |
+| A leap has it | `5>piled:p:B@0,S@2,R@0,R@1:0:8` | A condemned page |
+| An edit that changes nothing reads all members | `5>piled:t,t:E:0:4`, with `-deep` | A read that is undone |
+
+**An edit may now see a version that never takes effect.** Every caller was read for what it keeps from calls other than the last. A request keeps the stamps that it has met, but those only make it wait or be refused, or raise its own.
 
 ## What each change gains
 
