@@ -174,6 +174,10 @@ func (r *request) beginRemoval(at place) *removal {
 	if r.walk.Call.Purpose != walk.Unlink || fs.trails.mayBeSecondTry(r.caller.Pid) {
 		return nil
 	}
+	// The kernel may have the file by another name, and would keep its old count of links.
+	if fs.cache > 0 {
+		return nil
+	}
 	// In a sticky directory the kernel goes by the file's owner. Only a lookup finds such names as .snapshot.
 	if r.node.isSticky() || strings.HasPrefix(at.name, ".") {
 		return nil

@@ -33,7 +33,7 @@ func aCachedNameOpensNoPrivateDirectory(s scene) {
 	})
 	for _, reader := range []uint32{stranger, 0} {
 		s.check(runAs(owner, "chmod", "755", s.here+"/dir"))
-		dir := mounttest.Start(s, s.binary, s.source(), "-o", "cache=24h").Dir + "/dir"
+		dir := mounttest.Start(s, s.binary, s.source(), "-o", "ro,cache=24h").Dir + "/dir"
 		s.check(runAs(stranger, "stat", dir))
 
 		s.check(runAs(owner, "sh", "-c", `chmod 700 "$0" && echo secret >"$0/file" && chmod 644 "$0/file"`, s.here+"/dir"))
@@ -47,7 +47,7 @@ func aCachedNameOpensNoPrivateDirectory(s scene) {
 // S3 removes a directory with its last key, and the next PUT makes it again.
 func aCachedDirectoryThatWasMadeAgainIsListed(s scene) {
 	s.check(os.Mkdir(s.here+"/dir", 0o755))
-	dir := mounttest.Start(s, s.binary, s.source(), "--dir-cache", "24h").Dir + "/dir"
+	dir := mounttest.Start(s, s.binary, s.source(), "-o", "ro,dir-cache=24h").Dir + "/dir"
 	s.names(dir)
 	s.check(errors.Join(os.Remove(s.here+"/dir"), os.Mkdir(s.here+"/dir", 0o755)))
 	s.write(s.here+"/dir/new", nil)
@@ -61,6 +61,17 @@ func (s scene) remakeCachedDirectory() {
 	s.check(os.MkdirAll(s.there+"/top/dir", 0o755))
 	must(os.Stat(s.here + "/top/dir"))
 	s.check(errors.Join(os.RemoveAll(s.there+"/top"), os.MkdirAll(s.there+"/top/dir/old", 0o755)))
+}
+
+func filesAreFoundInACachedDirectoryThatWasMadeAgain(s scene) {
+	for _, option := range []string{"dir-cache", "cache"} {
+		s.here = mounttest.Start(s, s.binary, s.source(), "-o", "ro,"+option+"=24h").Dir
+		s.remakeCachedDirectory()
+		s.write(s.there+"/top/dir/old/file", []byte("new"))
+		s.wantContent(s.here+"/top/dir/old/file", []byte("new"))
+		s.remakeCachedDirectory()
+		s.wantError(unix.Stat(s.here+"/top/dir/absent", new(unix.Stat_t)), syscall.ENOENT)
+	}
 }
 
 func namesCanBeMadeInACachedDirectoryThatWasMadeAgain(s scene) {
@@ -85,7 +96,6 @@ func namesCanBeMadeInACachedDirectoryThatWasMadeAgain(s scene) {
 	}
 
 	s.remakeCachedDirectory()
-	mkdir(s.here + "/top/dir/old") // This one meets GULL1.
 	s.wantError(mkdir(s.here+"/top/dir/old"), syscall.EEXIST)
 
 	// Nor is the name absent for a program whose own directory has been moved.
@@ -97,7 +107,7 @@ func namesCanBeMadeInACachedDirectoryThatWasMadeAgain(s scene) {
 func aCachedFileThatWasReplacedIsOpenedAfresh(s scene) {
 	s.write(s.there+"/listed", []byte("old"))
 	s.write(s.there+"/read", []byte("old"))
-	dir := mounttest.Start(s, s.binary, s.source(), "--cache", "24h").Dir
+	dir := mounttest.Start(s, s.binary, s.source(), "-o", "ro,cache=24h").Dir
 	s.names(dir)
 	s.wantContent(dir+"/read", []byte("old"))
 	old := s.open(dir+"/read", os.O_RDONLY)
@@ -130,7 +140,7 @@ func aCachedLinkLeadsToItsNewTargetOnceTheOldHasGone(s scene) {
 	s.write(s.there+"/old/second", []byte("old"))
 	s.write(s.there+"/new/second", []byte("new"))
 	s.check(errors.Join(os.Symlink("old", s.there+"/current"), os.Symlink("new", s.there+"/next")))
-	dir := mounttest.Start(s, s.binary, s.source(), "--cache", "24h").Dir
+	dir := mounttest.Start(s, s.binary, s.source(), "-o", "ro,cache=24h").Dir
 	s.wantContent(dir+"/current/first", []byte("old"))
 
 	s.check(errors.Join(os.Rename(s.there+"/next", s.there+"/current"), os.RemoveAll(s.there+"/old")))

@@ -171,3 +171,19 @@ os.rename(there + ".new", there)
 os.unlink(here + "2")
 `)
 }
+
+// The kernel has not looked that name up, and would keep the old count for as long as it may.
+func TestACachedFileLosesALinkThatIsUnlinkedHere(t *testing.T) {
+	s, _ := newDistantScene(t)
+	s.here = mounttest.Start(t, s.binary, s.source(), "--cache", "1h").Dir
+	s.mkdirs(s.there, "/dir")
+	s.write(s.there+"/dir/kept", nil)
+	s.check(unix.Link(s.there+"/dir/kept", s.there+"/dir/spare"))
+	file := s.open(s.here+"/dir/kept", os.O_RDONLY)
+	s.check(unix.Unlink(s.here + "/dir/spare"))
+	var stat unix.Stat_t
+	s.check(unix.Fstat(int(file.Fd()), &stat))
+	if stat.Nlink != 1 {
+		t.Errorf("the file has %d links", stat.Nlink)
+	}
+}

@@ -80,6 +80,7 @@ func TestMount(t *testing.T) {
 		"ExportsApply":                             exportsApply,
 		"ACachedNameOpensNoPrivateDirectory":       aCachedNameOpensNoPrivateDirectory,
 		"ACachedDirectoryThatWasMadeAgainIsListed": aCachedDirectoryThatWasMadeAgainIsListed,
+		"FilesAreFoundInARemadeCachedDirectory":    filesAreFoundInACachedDirectoryThatWasMadeAgain,
 		"NamesCanBeMadeInARemadeCachedDirectory":   namesCanBeMadeInACachedDirectoryThatWasMadeAgain,
 		"AReplacedCachedFileIsOpenedAfresh":        aCachedFileThatWasReplacedIsOpenedAfresh,
 		"ACachedLinkLeadsToItsNewTarget":           aCachedLinkLeadsToItsNewTargetOnceTheOldHasGone,
@@ -216,7 +217,7 @@ func pathsFollowDirectoriesThatMove(s scene) {
 func filesAreCurrentUnderCachedDirectories(s scene) {
 	s.check(os.Mkdir(s.here+"/dir", 0o755))
 	s.here += "/dir"
-	s.there = mounttest.Start(s, s.binary, s.source(), "--dir-cache", "24h").Dir + "/dir"
+	s.there = mounttest.Start(s, s.binary, s.source(), "-o", "ro,dir-cache=24h").Dir + "/dir"
 	openAndStatSeeWhatWasAckedElsewhere(s)
 }
 

@@ -109,6 +109,44 @@ assert os.listdir(".") == [] and os.path.exists(there + "/7/job/out")
 `, s.here, s.there).Wait())
 }
 
+func TestAReaderGoesOnInItsCachedDirectoryAfterThatIsRenamed(t *testing.T) {
+	s, _ := newDistantScene(t)
+	for _, option := range []string{"dir-cache", "cache"} {
+		top := "/" + option
+		s.mkdirs(s.there+top, "", "/0", "/0/job", "/1", "/2")
+		s.check(s.startJob(`
+here, there = sys.argv[1:]
+os.chdir(here + "/0/job")
+for i in range(2):
+    os.rename(f"{there}/{i}/job", f"{there}/{i + 1}/job")
+    os.mkdir(f"{there}/{i}/job")
+    with open(f"{there}/{i + 1}/job/{i}", "w") as file: file.write("new")
+    assert open(str(i)).read() == "new" and len(os.listdir(".")) == i + 1
+    assert os.listdir(f"{here}/{i}/job") == []
+`, mounttest.Start(t, s.binary, s.source(), "-o", "ro,"+option+"=1h").Dir+top, s.there+top).Wait())
+	}
+}
+
+func TestCachedRightsShowNothingThatCameAfterADirectoryWasMadePrivate(t *testing.T) {
+	const stranger = 1234
+	s, _ := newDistantScene(t)
+	for _, option := range []string{"dir-cache", "cache"} {
+		here := mounttest.Start(t, s.binary, s.source(), "-o", "ro,"+option+"=1h").Dir
+		for i, look := range []string{`ls "$0" | grep secret`, `grep secret "$0/notes"`} {
+			home := fmt.Sprint("/", option, i)
+			s.mkdirs(s.there+home, "", "/sub")
+			s.write(s.there+home+"/sub/notes", []byte("public"))
+			s.check(runAs(stranger, "stat", here+home+"/sub/notes"))
+			s.check(os.Chmod(s.there+home, 0o700))
+			s.write(s.there+home+"/sub/notes", []byte("secret"))
+			s.write(s.there+home+"/sub/secret", nil)
+			if runAs(stranger, "sh", "-c", look, here+home+"/sub") == nil {
+				t.Errorf("with %s, %q has succeeded", option, look)
+			}
+		}
+	}
+}
+
 func TestACacheLetsNobodyIntoADirectoryThatWasMadePrivate(t *testing.T) {
 	s, _ := newDistantScene(t)
 	s.here = mounttest.Start(t, s.binary, s.source(), "--cache", "1h").Dir
@@ -239,7 +277,7 @@ func TestAMountOfTheListOfSnapshotsCanBeCached(t *testing.T) {
 	s, _ := newDistantScene(t)
 	s.snapshotCommand("project", "add", "/p")
 	s.snapshotCommand("snapshot", "create", "/p", "v1")
-	if names := s.names(mounttest.Start(t, s.binary, s.source()+"p/.snapshot", "--dir-cache", "1h").Dir); len(names) != 1 {
+	if names := s.names(mounttest.Start(t, s.binary, s.source()+"p/.snapshot", "-o", "ro,dir-cache=1h").Dir); len(names) != 1 {
 		t.Errorf("it lists %q", names)
 	}
 }
