@@ -24,6 +24,7 @@ const (
 	interval = 40 * time.Millisecond
 	// One is enough while it is in use for less than comfortable of the time. Beyond that there are
 	// perCore for each core in use, since a system call that copies a MiB keeps its processor meanwhile.
+	// While there are such copies, perCore alone decides. Beside programs that compute, a thread that never rests gets less than comfortable.
 	comfortable, perCore = 0.6, 4
 	// patience is for how many intervals in a row there must be too many, before any are given up.
 	patience = 12
@@ -35,6 +36,8 @@ const (
 type Governor struct {
 	isResting atomic.Bool
 	woken     chan struct{}
+	// hasCopied says that this interval has had a large transfer.
+	hasCopied atomic.Bool
 
 	mu sync.Mutex
 	policy
@@ -77,7 +80,7 @@ func (g *Governor) follow(ctx context.Context) {
 			return
 		}
 		busy := float64(timeUsed()-usedBefore) / float64(time.Since(began))
-		if count := g.change(func(p *policy) { p.observe(busy) }); count == 1 && busy < idle {
+		if count := g.change(func(p *policy) { p.observe(busy, g.hasCopied.Swap(false)) }); count == 1 && busy < idle {
 			return
 		}
 	}
@@ -89,6 +92,9 @@ func (g *Governor) NoteWork() {
 		g.woken <- struct{}{}
 	}
 }
+
+// NoteLargeTransfer says that a system call will copy many bytes.
+func (g *Governor) NoteLargeTransfer() { g.hasCopied.Store(true) }
 
 // ExpectWait comes before a system call that may wait for this process. Go takes milliseconds to notice that its processor is free.
 func (g *Governor) ExpectWait() {
@@ -108,10 +114,10 @@ func (g *Governor) change(edit func(*policy)) (count int) {
 }
 
 // observe is told how many cores the process has used in an interval, on average.
-func (p *policy) observe(busy float64) {
+func (p *policy) observe(busy float64, hasCopied bool) {
 	need := 1
-	if busy >= comfortable {
-		need = int(math.Ceil(perCore * busy))
+	if busy >= comfortable || hasCopied {
+		need = max(int(math.Ceil(perCore*busy)), 1)
 	}
 	if need >= p.count {
 		p.set(need)

@@ -13,7 +13,7 @@ func TestAProcessGetsTheProcessorsThatItCanUseAndThenKeepsThatNumber(t *testing.
 		wanted := most * random.Float64() * random.Float64() * random.Float64()
 		run := func(intervals int) {
 			for range intervals {
-				p.observe(min(wanted, float64(p.count)))
+				p.observe(min(wanted, float64(p.count)), false)
 			}
 		}
 		run(intervalsToGrow)
@@ -37,11 +37,21 @@ func TestAShortLullCostsNoProcessor(t *testing.T) {
 	p := policy{most: 8, count: 8}
 	for range 3 {
 		for range patience - 1 {
-			p.observe(0)
+			p.observe(0, false)
 		}
 		if p.count != 8 {
 			t.Fatalf("it has %d left", p.count)
 		}
-		p.observe(6)
+		p.observe(6, false)
+	}
+}
+
+func TestTransfersGetProcessorsWhereEachThreadHasAThirdOfACore(t *testing.T) {
+	p := policy{most: 8, count: 1}
+	for range 5 {
+		p.observe(float64(p.count)/3, true)
+	}
+	if p.count != 8 {
+		t.Fatalf("they have %d", p.count)
 	}
 }
