@@ -66,6 +66,14 @@ const Replicas Feature = "replicas"
 // newFeatures says when it is off. See journal/design/history.md.
 const History Feature = "history"
 
+// PipelinedUpdates lets an update of a shared page read one copy, and build on a version that has yet to reach the others.
+// newFeatures says when it is off. See journal/design/pipelined-updates.md, which has what it gains.
+const PipelinedUpdates Feature = "pipelined-updates"
+
+// SortedUploads keeps multipart uploads in the order of their keys, so that a page of their listing need not read them all.
+// newFeatures says when it is off. See journal/design/sorted-uploads.md, which has what it gains.
+const SortedUploads Feature = "sorted-uploads"
+
 // newFeatures lists those that this build can do without, the oldest first. Add each at the end.
 //
 // An upgraded cluster has them off, so that its nodes can go back to the last release. Each one's comment
@@ -83,6 +91,8 @@ var newFeatures = []Feature{
 	Jobs,
 	Replicas,
 	History,
+	PipelinedUpdates,
+	SortedUploads,
 }
 
 // knownFeatures only grows, so its length is all that a session need tell the others.
