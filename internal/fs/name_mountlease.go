@@ -3,6 +3,7 @@ package fs
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -195,11 +196,12 @@ func (f *FS) outwaitLeases(ctx context.Context, dir Ino, rest Time) error {
 	})
 }
 
-// withholdLeases is for a request that was too old once it had revoked the leases of some directories.
+// withholdLeases is for a request that was too old, or was given up, once it had revoked the leases of some directories.
 // If those came back before its client did, every try would end the same way.
-func (f *FS) withholdLeases(ctx context.Context, dirs []Ino) {
-	for _, dir := range dirs {
-		_ = f.rewriteInode(ctx, dir, func(n *schema.Inode) error { // The next try will come here again.
+func (f *FS) withholdLeases(dirs []Ino) {
+	slices.Sort(dirs)
+	for _, dir := range slices.Compact(dirs) {
+		_ = f.rewriteInode(f.session.Context(), dir, func(n *schema.Inode) error { // The next try will come here again.
 			n.MountLease = n.MountLease.Revoked(f.now() + restAfterRefusal).With(n.MountLease.State())
 			return nil
 		})

@@ -1,6 +1,7 @@
 package fs_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -152,5 +153,27 @@ func TestLeasesDoNotKeepATreeOnSlowDrivesFromBeingRemoved(t *testing.T) {
 			_, err = s.a.RemoveTree(s.Context(), s.caller(), top, "d")
 		}
 		s.Must(err)
+	})
+}
+
+// Each revocation takes so long that the other directory is leased again meanwhile.
+func TestLeasesDoNotKeepAnImpatientClientFromRenamingOnSlowDrives(t *testing.T) {
+	t.Parallel()
+	stageWithSyncs(t, 250*time.Millisecond, func(s *scene) {
+		s.build("p/ p/d/ p/d/f=x")
+		s.scatter()
+		parent := s.ino("p")
+		defer s.watchLeases(parent)()
+		defer s.watchLeases(s.ino("p/d"))()
+		time.Sleep(5 * time.Second)
+		err := context.DeadlineExceeded
+		for tries := 0; errors.Is(err, context.DeadlineExceeded) && tries < 4; tries++ {
+			ctx, cancel := context.WithTimeout(s.Context(), 8*time.Second)
+			_, _, err = s.a.Rename(ctx, s.caller(), parent, "d", parent, "e")
+			cancel()
+		}
+		if !errors.Is(err, fs.ErrNotFound) { // A try that was given up may have been made.
+			s.Must(err)
+		}
 	})
 }

@@ -1,0 +1,14 @@
+# KERNEL1: leases kept a slow rename from ever being made
+
+**Found by** `scripts/audit.sh 91 leases` on four overloaded cores. An NFS client had no answer to its rename of a directory for three minutes, while all other calls were served.
+It gave each try 16 s.
+
+**Cause.** The rename must revoke the leases of its directory and of the parent. Where commits are slow, one is leased again while the other is being revoked.
+The rest after a revocation doubles, but each try began again at 250 ms. The rest of 30 s followed only a refusal for age, and not a client's hanging up.
+That was shown in virtual time, with syncs of 250 ms. That the audit met the same is inferred from its counts: four or five revocations for each try.
+
+**Fix.** A request that is given up withholds the leases too.
+
+**Test.** `LeasesDoNotKeepAnImpatientClientFromRenamingOnSlowDrives` in `internal/fs`.
+
+**Left.** Such a rename is still slow: up to 4 s with syncs of 60 ms, and 14 s with syncs of 120 ms.
