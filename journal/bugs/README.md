@@ -270,6 +270,7 @@ These were fixed, or shown to be [beyond any server](../../docs/promises.md#what
 | [KNOWN6](known6-busy-mount-cannot-rename.md) | The rename of a directory was refused for as long as its mount was busy |
 | [KNOWN8, AUDIT3](known8-resent-write.md) | A WRITE that was sent again took effect twice |
 | [KNOWN10](known10-held-delete-prunes-a-touched-directory.md) | A held DELETE removed a directory that had been touched since the DELETE was acked |
+| [KERNEL1](kernel1-leases-outlast-an-impatient-rename.md) | Leases kept a slow rename from ever being made |
 | [LATE1](late1-late-append-under-privileges.md) | A late or resent WRITE added a user's bytes to a file that root had since made setuid |
 | [LIMIT3](limit3-resend-after-a-long-cut.md) | After a cut of 150 s, Linux's resent REMOVE and WRITE destroyed newer data |
 | [LIMIT10, LOG5, LOG28](limit10-shortage-turned-guards-off.md) | With metadata 90% full, a retry voided nothing, and a refusal was not final |
@@ -595,6 +596,7 @@ These were fixed, or shown to be [beyond any server](../../docs/promises.md#what
 | [KERN3](kern3-old-file-read-and-new-one-changed.md) | With `dir-cache`, `mv` and `sed -i` read a renamed directory's file, and then destroyed its successor's. It came with the fix of WEEK2 |
 | [KERN4](kern4-link-in-a-renamed-directory.md) | With `dir-cache`, a symbolic link in a renamed directory still led changes to its old target. It was a gap in the fix of WEEK2 |
 | [KERN5](kern5-unlock-recalls-no-lease.md) | The next holder of a lock file found old bytes in its mapping. It was a gap in the fix of LIMIT8 |
+| [KERNEL2](kernel2-cached-count-of-links.md) | With `cache`, a file kept a link that the same mount had removed |
 | [LAST1, LAST2](last1-store-into-former-padding.md) | A store into what had been a page's padding was skipped, or took seconds |
 | [LEAD1](lead1-append-after-a-short-one.md) | An append that followed a short one got EIO. It came with the fix of LIMIT9 |
 | [LEAD2](lead2-path-that-cannot-be-checked.md) | With `dir-cache`, a path that could not be checked was trusted. It was a gap in the fix of WEEK2 |
