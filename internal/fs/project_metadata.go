@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -138,19 +139,31 @@ func (f *FS) SurveyMetadata(ctx context.Context) error {
 	if err := f.renewSample(ctx); err != nil {
 		return translate(err)
 	}
-	parts := map[Ino]float64{}
+	hits := map[Ino]int{}
 	for _, id := range c.owners {
-		parts[id] += used / float64(len(c.owners))
+		hits[id]++
 	}
 	high := map[Ino]MetadataShare{}
-	for id, part := range parts {
+	for id, count := range hits {
 		entitled := float64(quotaOf(project.ID(id))) / float64(max(u.Bytes, 1))
-		if entitled > 0 && part > entitled+notedExcess*free {
+		part := used * float64(count) / float64(len(c.owners))
+		// As the room runs out, the limit comes closer to the entitlement than the sample can tell.
+		isSurelyBeyondEntitlement := used*leastLikelyShare(count, len(c.owners)) > entitled
+		if entitled > 0 && isSurelyBeyondEntitlement && part > entitled+notedExcess*free {
 			high[id] = MetadataShare{Part: part, Limit: entitled + maxExcess*free}
 		}
 	}
 	c.high.Store(&high)
 	return nil
+}
+
+// leastLikelyShare returns a share that the true one is below in about one sample of 30,000.
+// The arcsine of a share's root has the same standard error, whatever the share is.
+func leastLikelyShare(hits, draws int) float64 {
+	const standardErrors = 4
+	angle := math.Asin(math.Sqrt(float64(hits) / float64(draws)))
+	angle -= standardErrors / (2 * math.Sqrt(float64(draws)))
+	return math.Pow(math.Sin(max(angle, 0)), 2)
 }
 
 func (f *FS) renewSample(ctx context.Context) error {

@@ -19,7 +19,11 @@ func longName(dir string, i int) string { return fmt.Sprintf("%s/%0250d", dir, i
 // withLittleMetadata plays in a cluster whose metadata one client can fill. /p and /q have the given quota.
 // a is a tool. A front-end that did no upkeep would leave its share of the leaves unpacked.
 func withLittleMetadata(t *testing.T, quota int64, test func(*lab)) {
-	stack.Run(t, clustertest.Options{Seed: 1, Enclosures: 3, MetadataShare: 0.006}, func(w *stack.World) {
+	withMetadataShare(t, 0.006, quota, test)
+}
+
+func withMetadataShare(t *testing.T, share float64, quota int64, test func(*lab)) {
+	stack.Run(t, clustertest.Options{Seed: 1, Enclosures: 3, MetadataShare: share}, func(w *stack.World) {
 		l := &lab{w, user{w.StartTool(), root}, user{w.Start().WithUpkeep(), root}}
 		settings := project.Settings{Quota: quota}
 		l.Must(errors.Join(l.b.addProject("/p", settings), l.b.addProject("/q", settings)))
@@ -162,5 +166,48 @@ func TestAQuotaOfTheWholeClusterCoversAllItsMetadata(t *testing.T) {
 	withLittleMetadata(t, 1<<50, func(l *lab) {
 		_, refusal := untilRefused(func(i int) error { return l.b.write(longName("/p", i), "") })
 		l.expectError("the last create", refusal, fs.ErrNoSpace)
+	})
+}
+
+// The second team's limit leaves a twenty-fifth of the room, so this takes a larger cluster.
+func TestASecondTeamCannotTakeWhatTheFirstHasLeft(t *testing.T) {
+	testtier.Long(t)
+	withMetadataShare(t, 0.024, 1<<20, func(l *lab) {
+		l.fillWithFiles("/p")
+		_, refusal := untilRefused(func(i int) error {
+			time.Sleep(20 * time.Millisecond) // What is left of so small a cluster could go between two surveys.
+			return l.b.write(longName("/q", i), "")
+		})
+		l.expectError("the second team's create", refusal, fs.ErrMetadataLimit)
+		l.Must(l.b.write("/outside", ""))
+	})
+}
+
+// With no room free, a project's limit is just its entitlement, which an estimate often exceeds by chance.
+func TestATeamWithinItsEntitlementIsNotBlamedForAFullCluster(t *testing.T) {
+	testtier.Long(t)
+	const teams, filesEach = 16, 20
+	withLittleMetadata(t, 0, func(l *lab) {
+		u, err := l.b.Usage(l.Context())
+		l.Must(err)
+		for team := range teams {
+			dir := fmt.Sprint("/team", team)
+			l.Must(l.b.addProject(dir, project.Settings{Quota: u.Bytes / 80}))
+			for i := range filesEach { // They take about a hundredth of the room.
+				l.Must(l.b.write(longName(dir, i), ""))
+			}
+		}
+		_, refusal := untilRefused(func(i int) error { return l.b.write(longName("/p", i), "") })
+		l.expectError("the last create with no quota", refusal, fs.ErrNoSpace)
+		for range 5 {
+			time.Sleep(time.Second)
+			projects, err := l.b.SurveyedProjects(l.Context())
+			l.Must(err)
+			for _, p := range projects {
+				if p.Metadata.IsHigh() {
+					l.Errorf("%s is blamed: %+v", p.Path, p.Metadata)
+				}
+			}
+		}
 	})
 }
