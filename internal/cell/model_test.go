@@ -12,6 +12,7 @@ import (
 	"shoal/internal/cell"
 	"shoal/internal/cluster"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // These tests keep a log in a cell: a count, then so many entries.
@@ -102,13 +103,43 @@ func (p peer) Step(_ int, random *rand.Rand) error {
 	return err
 }
 
+// A bulkPeer takes half of its steps as reads that are large enough for rechecks.
+type bulkPeer struct{ peer }
+
+func (p bulkPeer) Step(client int, random *rand.Rand) error {
+	if random.IntN(2) == 0 {
+		return p.peer.Step(client, random)
+	}
+	r := p.all[random.IntN(len(p.all))]
+	_, violation, err := r.call(func() (*cell.Page, error) {
+		pages, err := p.cells.ReadAll(p.session.Context(), slices.Repeat([]cell.Addr{r.addr}, cell.MinRechecked))
+		if err != nil {
+			return nil, err
+		}
+		return pages[random.IntN(len(pages))], nil
+	})
+	if violation != nil {
+		p.Errorf("a large read of %v %v", r.addr, violation)
+	}
+	return err
+}
+
 func TestCellsAreLinearizableAndUpdatedOnce(t *testing.T) {
+	stormOnCells(t, func(p peer) stack.Layer { return p })
+}
+
+func TestRechecksAreLinearizableBesideUpdates(t *testing.T) {
+	testtier.Long(t)
+	stormOnCells(t, func(p peer) stack.Layer { return bulkPeer{p} })
+}
+
+func stormOnCells(t *testing.T, layerOf func(peer) stack.Layer) {
 	stack.EverySeed(t, func(w *stack.World, random *rand.Rand) {
 		judge, model := join(w), &registers{World: w}
 		for range 1 + random.IntN(3) {
 			model.all = append(model.all, &register{addr: judge.claim()})
 		}
-		w.Storm(random, func(s *cluster.Session) (stack.Layer, error) { return peer{model, s, cell.Open(s, 0)}, nil })
+		w.Storm(random, func(s *cluster.Session) (stack.Layer, error) { return layerOf(peer{model, s, cell.Open(s, 0)}), nil })
 		for _, r := range model.all {
 			_, violation, err := r.call(func() (*cell.Page, error) { return judge.Read(w.Context(), r.addr) })
 			w.Must(err)
