@@ -136,9 +136,7 @@ func (f *FS) mayClone(ctx context.Context, source Located, dir Ino, name string,
 	case source.Kind == Directory || found.Kind == Directory:
 		return ErrIsDir
 	}
-	// A tool's session does no upkeep, and so knows of neither quotas nor room.
-	_, err := f.RefreshProjects(ctx)
-	return cmp.Or(err, f.measureIfDue(ctx), f.mayGrow())
+	return f.learnLimits(ctx)
 }
 
 // A cloneJob copies a file or a tree out of a snapshot. Its items are the files, and each directory's twin is its copy.

@@ -21,10 +21,9 @@ type Builder struct {
 	Close func()
 }
 
-// NewBuilder may be called in a tool's session, which does no upkeep, and so knows of neither quotas nor room.
+// NewBuilder may be called in a tool's session.
 func (f *FS) NewBuilder(ctx context.Context) (*Builder, error) {
-	_, err := f.RefreshProjects(ctx)
-	if err = cmp.Or(err, f.measureIfDue(ctx), f.mayGrow()); err != nil {
+	if err := f.learnLimits(ctx); err != nil {
 		return nil, err
 	}
 	return &Builder{f, ctx, f.keepAccounts(ctx)}, nil

@@ -18,6 +18,15 @@ type DraftCharge struct {
 	Project Ino
 	// MayHaveAdded is what an earlier attempt at the request may have put into the project.
 	MayHaveAdded int64
+	// RetriedSize is the length of a retry's content. The draft of its last attempt may count for as much, until that is freed.
+	RetriedSize int64
+}
+
+// HasRoomFor reports whether a long upload may begin.
+func (f *FS) HasRoomFor(charge DraftCharge) bool {
+	p := f.ledger.Recall(project.ID(charge.Project))
+	p.Bytes -= charge.RetriedSize
+	return !p.IsOverQuota() && f.withinHeldLimit(charge.Project) == nil
 }
 
 // A draftAccount is what a draft has been counted for.
@@ -28,7 +37,7 @@ type draftAccount struct {
 }
 
 func (f *FS) openAccount(charge DraftCharge) draftAccount {
-	return draftAccount{DraftCharge: charge, beganWithRoom: f.withinQuota(charge.Project) == nil}
+	return draftAccount{DraftCharge: charge, beganWithRoom: f.HasRoomFor(charge)}
 }
 
 // count adds a batch to the draft's account. It returns the inode's new record, or none if no quota applies.
@@ -38,7 +47,7 @@ func (d *Draft) count(batch []pendingData) ([]schema.Record, error) {
 	if p.Quota == 0 {
 		return nil, nil
 	}
-	if rest := p.Bytes - a.bytes - a.MayHaveAdded; rest/2 >= p.Quota {
+	if rest := p.Bytes - a.bytes - max(a.MayHaveAdded, a.RetriedSize); rest/2 >= p.Quota {
 		return nil, ErrQuota
 	}
 	for _, one := range batch {

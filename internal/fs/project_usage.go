@@ -341,6 +341,15 @@ func (m *measurement) read(ctx context.Context, inos []Ino) error {
 	})
 }
 
+// learnLimits is for a tool's session, which does no upkeep, and so knows of neither quotas nor room. It fails if there is none.
+func (f *FS) learnLimits(ctx context.Context) error {
+	_, err := f.RefreshProjects(ctx)
+	if err = cmp.Or(err, f.measureIfDue(ctx), f.mayGrow()); err == nil {
+		f.surveyIfPossible(ctx)
+	}
+	return err
+}
+
 // keepAccounts does what upkeep does for quotas, until stop is called. It is for long work in a tool's
 // session, whose changes would otherwise count only at its end. A round that fails is made up for by the next.
 func (f *FS) keepAccounts(ctx context.Context) (stop func()) {

@@ -20,6 +20,9 @@ func (r *request) mayHaveReceipt() bool { return r.isRetry() && r.writeCondition
 // draftCharge says how content of the given size, or of -1, counts towards a quota while it comes.
 func (r *request) draftCharge(size int64) fs.DraftCharge {
 	charge := fs.DraftCharge{Project: r.targetProject.Get()}
+	if r.isRetry() {
+		charge.RetriedSize = max(size, 0)
+	}
 	if r.mayHaveReceipt() { // It must get as far as the receipt.
 		charge.MayHaveAdded = size
 		if size < 0 {

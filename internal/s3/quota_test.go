@@ -50,6 +50,28 @@ func TestABodyCountsTowardsTheQuotaWhileItComes(t *testing.T) {
 	}
 }
 
+// The first attempt stays open, as one does whose front-end has died.
+func TestARetryIsNotRefusedForTheBodyOfItsFirstAttempt(t *testing.T) {
+	const retry = "Amz-Sdk-Request: attempt=2"
+	r := newRig(t)
+	r.setQuota("/bucket", 20<<20)
+	top := r.lookup(bucket)
+	first := r.request(r.a, "PUT", "/bucket/k", "")
+	body, sender := io.Pipe()
+	first.Body, first.ContentLength = body, -1
+	answer := make(chan reply, 1)
+	go func() { answer <- replyOf(r.a.client.Do(first)) }()
+	must(sender.Write(make([]byte, longBody)))
+	r.await("the body to be counted", func() bool { return r.bytesOf(top) > 20<<20 })
+
+	content, named := string(make([]byte, longBody)), "Amz-Sdk-Invocation-Id: one"
+	r.want("200", r.do(r.a, "PUT", "/bucket/k", content, named, retry))
+	r.bytesOf(top)
+	r.want("QuotaExceeded", r.do(r.a, "PUT", "/bucket/other", content, "Amz-Sdk-Invocation-Id: two", retry))
+	sender.Close()
+	<-answer
+}
+
 func TestACopyCountsTowardsTheQuotaOfItsTargetAlone(t *testing.T) {
 	r := newRig(t)
 	r.setQuota("/bucket/full", 1<<20)

@@ -58,6 +58,7 @@ CREATE1 and RIGHTS1 have no entry, and are told in [that of their design](../des
 | `project` | [HOARD1](hoard1-overwritten-base.md) | Truncated objects, slices of clones and overwritten clones held far more than they counted for | HOARD1 |
 | `project` | [LOG22](log22-files-held-now-and-then.md) | Removed files that are held only now and then escape a quota. It is open | LOG22 |
 | `project` | [LOG39](log39-quota-with-many-front-ends.md) | Beyond about 150 front-ends, a quota takes over 10 s to bite. It is open | LOG39 |
+| `project` | [SHARING1, SHARING2](sharing1-long-overwrites-near-a-quota.md) | Since open PUTs count, an overwrite near the quota refused its own retry, and refuses other writers | SHARING1 |
 | `project` | [SEXTANT3](sextant3-slow-put-refused-at-its-end.md) | Under a limit of bandwidth, a large PUT was refused at its end, and so was every retry. Part of it is open | SEXTANT3 |
 | `nfs` | [EDGE8](edge8-one-name-behind-a-balancer.md) | Behind a balancer, machines with one host name held the same exclusive lock | EDGE8 |
 | `nfs` | [EXPORT8](export8-truncation-skipped-behind-a-balancer.md) | Behind a balancer, `O_TRUNC` was skipped, and the old tail stayed | EXPORT8 |

@@ -18,7 +18,7 @@ A copy is charged to its target's project. A snapshot does not hold a draft, alt
 
 **A wrong step.** The first version asked whether the project had room when the draft was first counted. By then the other PUTs of its checkpoint could have filled it.
 
-**Price.** While a job replaces its files by long PUTs, the old and the new count together, as they do for multipart uploads. Near the quota, a PUT that starts late can then be refused.
+**Price.** While a job replaces its files by long PUTs, the old and the new count together, as they do for multipart uploads. Near the quota, a PUT that starts late [can then be refused](sharing1-long-overwrites-near-a-quota.md).
 The draft of a front-end that has died counts until the sweep frees it. Each batch of 32 MiB rewrites the inode, along with its extents.
 
 **Tests.** `test/projects/draft_test.go` and `internal/s3/quota_test.go`.

@@ -19,3 +19,10 @@ Somebody who had not changed them read every line that was taken out of a test, 
 | `ALongCloneByAToolMeetsTheQuota` | The front-ends' links are slow too | They now do the clone's work |
 
 No seed was changed, and no fault was dropped from the simulation.
+
+## Later changes
+
+| Test | The change | Verdict |
+|---|---|---|
+| `ATeamThatHasTooMuchMetadataCanDeleteAndThenGoOn` | It accepts either refusal for its second team | **Weaker. Mended** by [a test of its own](../design/metadata-quotas.md#what-a-review-found) |
+| `ALimitOfBandwidthFailsNoSave` | It lost its mark, and needs `-low-limits` | Stricter: it keeps its workload, and adds a lower limit. CI did not run it when it was marked either, and has only the fix's quick test in `internal/nfs/rpc`. It was not run again |

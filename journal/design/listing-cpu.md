@@ -14,6 +14,9 @@ The profile was flat, and mostly misses of the processor's cache.
 Virtual time charged only for messages and Ops, and spread those over the cores. It now adds 8 µs for each Op of the median page.
 That goroutine took 6.3 µs an Op before these changes, and takes 8.2 after. The first price tried was 10 µs, the whole process's, but that counted the fabric twice. With it NFS fails the gate of 2 s, at 2.10.
 
+**A review found that price fair, and the pass no evidence.** It has a measurement behind it, and 8.2 µs would pass too, at 1.97. The test charged nothing before, so it has become stricter.
+But the price was chosen after a failure, from one machine's S3 pages, and NFS passes by 2%. Machines that are 2.4 times as slow would fail over both protocols. The test guards against a rise in Ops or trips, and does not show that the gate is met.
+
 ## What it gains
 
 | | Before | After |
@@ -35,6 +38,10 @@ The rows of virtual time show the recheck by itself. The others also have a view
 
 A [lookup](one-copy-lookups.md) takes two Ops, a question of its own, and a buffer in case the page has changed. A recheck asks one member for all of a group's cells: an Op each that compares the header, and one note to show that the drive may be believed alone.
 It can find only that a hint is current, under the lookup's own two conditions. A cell that has changed costs a second round trip. Each of the conditions has a test in `recheck_test.go` that fails without it. The model of cells does not reach it, since it reads few.
+
+[Pipelined updates](pipelined-updates.md) change neither condition: a hint is still only of a complete version, and no later one is complete until it has replaced that on every member.
+`TestRechecksAreLinearizableBesideUpdates` has both in the storm of faults. It passed on 600 seeds, and fails if a recheck ignores a mismatch.
+On real processes, 2,635 pages of a listing of 20,000 names showed every acked one of 2,194 PUTs and DELETEs, while front-ends, enclosures and a server were killed or frozen.
 
 | Which hints to recheck | Verdict |
 |---|---|

@@ -44,6 +44,19 @@ The traces could have gone on the record that refusals for lack of space share. 
 A census of the pages showed the leaves of its directory still half empty. One of the test's two front-ends did no upkeep, and so its share of the pages was never packed.
 With upkeep on both, all 75 went on within 130 s, which is when the tombstones go, and at least 23% of the room came back. The rule was sound, and the test was not.
 
+## What a review found
+
+**Teams within their entitlement were refused, and named in status.** The margin of four times the free room shrinks to nothing as the metadata fills, but the sample's error does not.
+Sixteen teams had about 1% each and were entitled to 1.25%, and a project with no quota took the rest. Each survey blamed five to seven of them.
+A project must now exceed its entitlement by four standard errors too (`leastLikelyShare`). That is 2 points for a tiny quota, and 12 for half of the capacity. It decides only when under 3% of the room is free.
+
+**A tool's clone or restore** knew nothing of the limit for its first 2 s, so a short one always passed. It now surveys before it begins.
+
+**`ATeamThatHasTooMuchMetadata…` had become weaker.** It accepted ENOSPC for its second team, and nothing else checked that such a team leaves room.
+`ASecondTeamCannotTakeWhatTheFirstHasLeft` has those assertions again, at the same pace, in a cluster four times as large, where the limit leaves enough pages.
+
+On real processes, a team that made objects without a pause was refused at 81%. Two more then began, and were refused at 99%. A fourth could still write, the first could complete an upload, and fsck was clean.
+
 ## What it costs
 
 Nothing that could be measured. In virtual time, with 20 front-ends, empty files in one directory took 0.5% less time in a project than outside, and 4.3% more operations (`CreatesInAProject`, two pairs).

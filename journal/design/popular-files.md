@@ -73,6 +73,13 @@ In the same turns, the second restore of an ordinary checkpoint took 2.40, 1.66 
 
 A read was first counted only in its transaction's first attempt. A stale hint then showed an empty file, and the read counted for nothing.
 
+## How it was checked
+
+On real processes, eight readers took ranges of all shapes over S3 and a mount for 110 s, and dropped a tenth of their requests. One file was overwritten and truncated 1,117 times, and cloned and snapshotted. Another was replaced without end.
+Front-ends and enclosures were killed and frozen, one drive's data was put back by 6 s, and another's rotted. Every block of 11,624 reads was checked against the acked writes, and none was stale or foreign. Over half of the bytes were shared.
+
+A first run seemed to show torn blocks. Its buffers were not aligned, so the kernel had cut its long calls in the middle of a block. With aligned buffers there were none.
+
 ## Limits
 
 - Ranks that are further apart than the cache, a quarter of `--memory`, fetch for themselves. Nothing holds back the leader. In these runs all began together, and the followers' hits kept them so. Ranks that begin seconds apart in a large file were not measured.

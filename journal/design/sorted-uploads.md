@@ -32,6 +32,11 @@ Among 3,000 uploads with long keys in three shards, by `go test ./internal/s3 -v
 
 All shards now advance together, a round trip for each step. That also serves the scans that abort or expire uploads.
 
+## How it was checked
+
+boto3 began uploads under 25d8cf4e, with both builds serving, during `shoal upgrade`, and after it. Some keys had 980 bytes, and a character that the cut divides.
+Eleven shapes of query were compared with a model at each stage, page by page, and after a front-end's death. All 360 uploads were then completed or aborted, beside snapshots, and fsck was clean.
+
 ## What is left
 
 - Uploads from before the feature have no sort key, and each page reads them all until they end.

@@ -48,6 +48,12 @@ func (l *lab) fillWithFiles(dir string) (made int) {
 	return made
 }
 
+func (l *lab) freeFiles() int64 {
+	u, err := l.b.Usage(l.Context())
+	l.Must(err)
+	return u.FreeFiles
+}
+
 func (l *lab) expectRoomForAnotherTeam() {
 	l.Helper()
 	u, err := l.b.Usage(l.Context())
@@ -166,6 +172,18 @@ func TestAQuotaOfTheWholeClusterCoversAllItsMetadata(t *testing.T) {
 	withLittleMetadata(t, 1<<50, func(l *lab) {
 		_, refusal := untilRefused(func(i int) error { return l.b.write(longName("/p", i), "") })
 		l.expectError("the last create", refusal, fs.ErrNoSpace)
+	})
+}
+
+func TestAToolKnowsTheLimitBeforeItClones(t *testing.T) {
+	testtier.Long(t)
+	withLittleMetadata(t, 1<<20, func(l *lab) {
+		l.Must(errors.Join(l.b.write("/q/f", ""), l.b.addProject("/p", project.Settings{})))
+		for i := 0; l.freeFiles() > 600; i++ { // It goes so far beyond its limit that any sample shows it.
+			l.Must(l.b.write(longName("/p", i), ""))
+		}
+		l.Must(l.b.addProject("/p", project.Settings{Quota: 1 << 20}))
+		l.expectError("the clone", l.a.clone("/q/f", "/p/clone", false), fs.ErrMetadataLimit)
 	})
 }
 

@@ -250,3 +250,17 @@ func TestFsckNamesNoCloneThatLacksTheDamagedBytes(t *testing.T) {
 		}
 	})
 }
+
+func TestALongOverwriteLeavesRoomForOtherWriters(t *testing.T) {
+	openbug.OnRequest(t, "SHARING1", `a small PUT beside the overwrite: .*quota`)
+	play(t, func(l *lab) {
+		l.Must(errors.Join(l.b.addProject("/p", project.Settings{Quota: putBlock * 3 / 2}), l.b.put("/p/k", string(make([]byte, putBlock)))))
+		l.learnUsage()
+		overwrite := l.openPut("k")
+		l.send(overwrite)
+		if err := l.b.put("/p/small", "x"); err != nil {
+			l.Errorf("a small PUT beside the overwrite: %v", err)
+		}
+		l.Must(overwrite.end())
+	})
+}
