@@ -47,8 +47,8 @@ With upkeep on both, all 75 went on within 130 s, which is when the tombstones g
 ## What a review found
 
 **Teams within their entitlement were refused, and named in status.** The margin of four times the free room shrinks to nothing as the metadata fills, but the sample's error does not.
-Sixteen teams had about 1% each and were entitled to 1.25%, and a project with no quota took the rest. Each survey blamed five to seven of them.
-A project must now exceed its entitlement by four standard errors too (`leastLikelyShare`). That is 2 points for a tiny quota, and 12 for half of the capacity. It decides only when under 3% of the room is free.
+Sixteen teams had about 1% each and were entitled to 1.25%, and a project with no quota took the rest. Each survey blamed five to eight of them.
+A project must now exceed its entitlement by four standard errors too (`leastLikelyShare`). That is 2 points for a tiny quota, and 12 for half of the capacity. It decides only when under about 3% of the room is free.
 
 **A tool's clone or restore** knew nothing of the limit for its first 2 s, so a short one always passed. It now surveys before it begins.
 

@@ -34,7 +34,7 @@ All shards now advance together, a round trip for each step. That also serves th
 
 ## How it was checked
 
-boto3 began uploads under 25d8cf4e, with both builds serving, during `shoal upgrade`, and after it. Some keys had 980 bytes, and a character that the cut divides.
+boto3 began uploads under 25d8cf4e, with both builds serving, during `shoal upgrade`, and after it. Some keys had nearly 1,000 bytes, and some agreed up to the cut.
 Eleven shapes of query were compared with a model at each stage, page by page, and after a front-end's death. All 360 uploads were then completed or aborted, beside snapshots, and fsck was clean.
 
 ## What is left
