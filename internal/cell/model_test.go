@@ -13,6 +13,7 @@ import (
 	"shoal/internal/cell"
 	"shoal/internal/cluster"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // These tests keep a log in a cell: a count, then so many entries.
@@ -120,6 +121,32 @@ func TestCellsAreLinearizableAndUpdatedOnce(t *testing.T) {
 
 func TestScoutedCellsAreLinearizableAndUpdatedOnce(t *testing.T) {
 	stormRegisters(t, func(p peer) stack.Layer { return scoutingPeer{p} })
+}
+
+// A bulkPeer takes half of its steps as reads that are large enough for rechecks.
+type bulkPeer struct{ peer }
+
+func (p bulkPeer) Step(client int, random *rand.Rand) error {
+	if random.IntN(2) == 0 {
+		return p.peer.Step(client, random)
+	}
+	r := p.all[random.IntN(len(p.all))]
+	_, violation, err := r.call(func() (*cell.Page, error) {
+		pages, err := p.cells.ReadAll(p.session.Context(), slices.Repeat([]cell.Addr{r.addr}, cell.MinRechecked))
+		if err != nil {
+			return nil, err
+		}
+		return pages[random.IntN(len(pages))], nil
+	})
+	if violation != nil {
+		p.Errorf("a large read of %v %v", r.addr, violation)
+	}
+	return err
+}
+
+func TestRechecksAreLinearizableBesideUpdates(t *testing.T) {
+	testtier.Long(t)
+	stormRegisters(t, func(p peer) stack.Layer { return bulkPeer{p} })
 }
 
 func stormRegisters(t *testing.T, layerOf func(peer) stack.Layer) {
