@@ -73,7 +73,7 @@ func (c *Changes) followMarks(ctx context.Context, page *ChangePage, trees []*pa
 		for _, file := range found.files {
 			if file.Project == c.to.Project {
 				page.Inodes = append(page.Inodes, file)
-			} else if c.isChanged(&file) || file.before.Atime != file.after.Atime {
+			} else if c.isChanged(&file) || file.before.Atime != file.after.Atime || file.before.Ctime != file.after.Ctime {
 				page.Next.Foreign = append(page.Next.Foreign, file.Ino)
 			}
 		}

@@ -23,6 +23,8 @@ type Description struct {
 	Atime, Ctime   Time
 	// The mtime of a busy inode follows the clock from Mtime to LastMtime, although the inode does not change. See MtimeAt.
 	Mtime, LastMtime Time
+	// IsBusyFile says that its ctime follows the clock too. See CtimeAt.
+	IsBusyFile bool
 	// Tag is that of its Label. Blob is that label's Meta, or the target of a symbolic link.
 	Tag, Blob []byte
 	Xattrs    schema.Xattrs
@@ -32,6 +34,14 @@ type Description struct {
 
 // MtimeAt returns the mtime that a snapshot shows which was made at a time.
 func (d *Description) MtimeAt(created Time) Time { return max(d.Mtime, min(created, d.LastMtime)) }
+
+// CtimeAt returns the ctime of a file that a snapshot shows which was made at a time.
+func (d *Description) CtimeAt(created Time) Time {
+	if d.IsBusyFile {
+		return schema.BusyCtime(d.Ctime, created)
+	}
+	return d.Ctime
+}
 
 // AsNew returns what a page has said of some inodes that are new, for a caller that has kept only their numbers.
 func (c *Changes) AsNew(ctx context.Context, inos []Ino) ([]InodeChange, error) {
@@ -53,7 +63,7 @@ func (c *Changes) AsNew(ctx context.Context, inos []Ino) ([]InodeChange, error) 
 func (c *Changes) Describe(ctx context.Context, change *InodeChange) (d Description, err error) {
 	ctx, n := c.to.asOf(ctx), &change.after
 	d = Description{
-		Kind: n.Kind, Mode: n.Mode, UID: n.UID, GID: n.GID, Size: n.Size, Device: n.Device, Atime: n.Atime, Ctime: n.Ctime,
+		Kind: n.Kind, Mode: n.Mode, UID: n.UID, GID: n.GID, Size: n.Size, Device: n.Device, Atime: n.Atime, Ctime: n.Ctime, IsBusyFile: n.IsBusyFile(),
 		Mtime: n.AttrAt(0).Mtime, LastMtime: n.AttrAt(math.MaxInt64).Mtime, Tag: bytes.Clone(n.Tag), Blob: bytes.Clone(n.Blob),
 		IsShared: n.Shared, IsKey: n.Is(schema.Marked), IsImplied: n.Is(schema.Implied), KeepsFirstOwner: n.Is(schema.KeepsFirstOwner),
 	}

@@ -111,7 +111,7 @@ type inode struct {
 }
 
 func (n *inode) flags() []*bool {
-	return []*bool{&n.IsShared, &n.IsKey, &n.IsImplied, &n.KeepsFirstOwner}
+	return []*bool{&n.IsShared, &n.IsKey, &n.IsImplied, &n.KeepsFirstOwner, &n.IsBusyFile}
 }
 
 func (n *inode) encode() []byte {

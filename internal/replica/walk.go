@@ -187,10 +187,11 @@ func (w *walk) readItem(ctx context.Context, e entry) (*item, error) {
 	if it.hasOtherNames = names > 1; it.hasOtherNames && it.Kind == fs.Directory {
 		return nil, fmt.Errorf("%w: directory %#x has several names", ErrDamaged, uint64(e.ino))
 	}
-	it.Mtime = it.MtimeAt(fs.Time(w.Created.UnixNano()))
+	created := fs.Time(w.Created.UnixNano())
+	it.Mtime = it.MtimeAt(created)
 	if it.Kind == fs.Regular && len(it.Tag) == 0 {
 		// S3 has derived its ETag from what cannot be restored.
-		label := s3.DerivedLabel(fs.Attr{Ino: e.ino, Size: it.Size, Ctime: it.Ctime}, it.Blob)
+		label := s3.DerivedLabel(fs.Attr{Ino: e.ino, Size: it.Size, Ctime: it.CtimeAt(created)}, it.Blob)
 		it.Tag, it.Blob = label.Tag, label.Meta
 	}
 	return it, err

@@ -80,6 +80,7 @@ A schedule also ran under such changes while front-ends and enclosures of both c
 | A full copy over a damaged one could not be resumed | The damage was looked for first | A run without `--full` resumes it. One with the flag trusts nothing, not even that |
 | A store that was away for a few seconds ended a restore, which then deleted all that it had made | Six attempts | It waits five minutes |
 | A schedule that moved to another endpoint left its snapshot for ever | The snapshots' names come from the endpoint | The next run deletes it |
+| A restored file had another ETag, if it was busy, or if only its ctime had moved by a name in another project | Its ETag comes from the ctime that the snapshot shows | The copy has that |
 | `shoal clone` of a directory of 100,000 names failed at its end | The restore's own bug, above | The same cure |
 | A command waited without limit for its record in the history, if that write was in doubt | Such a swap ends only with the session | The wait ends on time |
 

@@ -106,3 +106,15 @@ func TestARestoreWaitsOutAShortOutageOfTheStore(t *testing.T) {
 		}
 	})
 }
+
+// The ETag of a file that has been written over NFS comes from its ctime.
+func TestACopyHasTheETagOfAFileThatAnotherProjectHasRenamed(t *testing.T) {
+	playWithoutUpkeep(t, func(l *lab) {
+		store := new(replicatest.Store)
+		l.Must(errors.Join(l.b.build("/", "p/ q/ q/f=1"), l.b.link("/q/f", "/p/f"), l.b.addProject("/q", withTrash), l.b.addProject("/p", withTrash)))
+		l.Must(errors.Join(errorOf(l.b.replicate(store, replica.Options{})), l.b.rename("/q/f", "/q/g")))
+		report, err := l.b.replicate(store, replica.Options{})
+		l.Must(err)
+		l.expectCopy(store, 0, l.portrait("/p/.snapshot/"+report.Snapshot))
+	})
+}

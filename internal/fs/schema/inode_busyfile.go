@@ -17,13 +17,17 @@ func (n *Inode) IsTermOverdue(now Time) bool {
 	return n.IsBusyFile() && now > n.BusyUntil+termEndingTime
 }
 
-// busyFileAttr has a ctime that differs at every instant, even by a clock that is behind the last writer's.
+// BusyCtime is the ctime that a busy file shows. It differs at every instant, even by a clock that is behind the last writer's.
+func BusyCtime(stored, now Time) Time {
+	if now <= stored {
+		return stored + 1 + now%Time(time.Millisecond)
+	}
+	return now
+}
+
 func (n *Inode) busyFileAttr(now Time) Attr {
 	a := n.Attr
-	a.Ctime = now
-	if now <= n.Ctime {
-		a.Ctime = n.Ctime + 1 + now%Time(time.Millisecond)
-	}
+	a.Ctime = BusyCtime(n.Ctime, now)
 	a.Mtime = n.busyMtime(a.Ctime)
 	a.Holes = 0 // Any of them may have been filled.
 	return a
