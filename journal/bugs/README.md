@@ -58,6 +58,7 @@ CREATE1 and RIGHTS1 have no entry, and are told in [that of their design](../des
 | `project` | [HOARD1](hoard1-overwritten-base.md) | Truncated objects, slices of clones and overwritten clones held far more than they counted for | HOARD1 |
 | `project` | [LOG22](log22-files-held-now-and-then.md) | Removed files that are held only now and then escape a quota. It is open | LOG22 |
 | `project` | [LOG39](log39-quota-with-many-front-ends.md) | Beyond about 150 front-ends, a quota takes over 10 s to bite. It is open | LOG39 |
+| `project` | [SHARING1, SHARING2](sharing1-long-overwrites-near-a-quota.md) | Since open PUTs count, an overwrite near the quota refused its own retry, and refuses other writers | SHARING1 |
 | `project` | [SEXTANT3](sextant3-slow-put-refused-at-its-end.md) | Under a limit of bandwidth, a large PUT was refused at its end, and so was every retry. Part of it is open | SEXTANT3 |
 | `nfs` | [EDGE8](edge8-one-name-behind-a-balancer.md) | Behind a balancer, machines with one host name held the same exclusive lock | EDGE8 |
 | `nfs` | [EXPORT8](export8-truncation-skipped-behind-a-balancer.md) | Behind a balancer, `O_TRUNC` was skipped, and the old tail stayed | EXPORT8 |
@@ -270,6 +271,7 @@ These were fixed, or shown to be [beyond any server](../../docs/promises.md#what
 | [KNOWN6](known6-busy-mount-cannot-rename.md) | The rename of a directory was refused for as long as its mount was busy |
 | [KNOWN8, AUDIT3](known8-resent-write.md) | A WRITE that was sent again took effect twice |
 | [KNOWN10](known10-held-delete-prunes-a-touched-directory.md) | A held DELETE removed a directory that had been touched since the DELETE was acked |
+| [KERNEL1](kernel1-leases-outlast-an-impatient-rename.md) | Leases kept a slow rename from ever being made |
 | [LATE1](late1-late-append-under-privileges.md) | A late or resent WRITE added a user's bytes to a file that root had since made setuid |
 | [LIMIT3](limit3-resend-after-a-long-cut.md) | After a cut of 150 s, Linux's resent REMOVE and WRITE destroyed newer data |
 | [LIMIT10, LOG5, LOG28](limit10-shortage-turned-guards-off.md) | With metadata 90% full, a retry voided nothing, and a refusal was not final |
@@ -595,6 +597,7 @@ These were fixed, or shown to be [beyond any server](../../docs/promises.md#what
 | [KERN3](kern3-old-file-read-and-new-one-changed.md) | With `dir-cache`, `mv` and `sed -i` read a renamed directory's file, and then destroyed its successor's. It came with the fix of WEEK2 |
 | [KERN4](kern4-link-in-a-renamed-directory.md) | With `dir-cache`, a symbolic link in a renamed directory still led changes to its old target. It was a gap in the fix of WEEK2 |
 | [KERN5](kern5-unlock-recalls-no-lease.md) | The next holder of a lock file found old bytes in its mapping. It was a gap in the fix of LIMIT8 |
+| [KERNEL2](kernel2-cached-count-of-links.md) | With `cache`, a file kept a link that the same mount had removed |
 | [LAST1, LAST2](last1-store-into-former-padding.md) | A store into what had been a page's padding was skipped, or took seconds |
 | [LEAD1](lead1-append-after-a-short-one.md) | An append that followed a short one got EIO. It came with the fix of LIMIT9 |
 | [LEAD2](lead2-path-that-cannot-be-checked.md) | With `dir-cache`, a path that could not be checked was trusted. It was a gap in the fix of WEEK2 |
