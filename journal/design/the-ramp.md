@@ -50,7 +50,8 @@ On 128 machines the options took turns on one cluster, and the rounds were noisy
 Where the CPU is the limit it cost nothing that showed. Ten front-ends on four busy cores took 6.3, 6.0 and 7.3 CPU-seconds for a GB, against 6.5, 7.2 and 7.5.
 
 Behind ragged links it made no difference. Four front-ends saved 1.5 GiB over 24 links of 15 MB/s, and reached 78, 79 and 81% of the roofline, against 82, 74 and 79% before.
-On starved cores it reached 46%, against 51%. That has not been repeated on a quiet machine.
+On starved cores it reached 46%, against 51%. A repeat on four cores, with eight front-ends and links of 40 MB/s, gave 33 to 53% in eight runs (mean 41), against 40 to 44% in seven (mean 42).
+So the rule stays, but it may make starved rounds less even. That has not been tried on a quiet machine.
 
 ## What stands in the way
 
