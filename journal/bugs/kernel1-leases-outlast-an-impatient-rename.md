@@ -1,14 +1,21 @@
 # KERNEL1: leases kept a slow rename from ever being made
 
-**Found by** `scripts/audit.sh 91 leases` on four overloaded cores. An NFS client had no answer to its rename of a directory for three minutes, while all other calls were served.
+**Found while looking into** a failure of `scripts/audit.sh 91 leases` on four overloaded cores. An NFS client had no answer to its rename of a directory for three minutes, while all other calls were served.
 It gave each try 16 s.
 
-**Cause.** The rename must revoke the leases of its directory and of the parent. Where commits are slow, one is leased again while the other is being revoked.
+**A cause.** The rename must revoke the leases of its directory and of the parent. Where commits are slow, one is leased again while the other is being revoked.
 The rest after a revocation doubles, but each try began again at 250 ms. The rest of 30 s followed only a refusal for age, and not a client's hanging up.
-That was shown in virtual time, with syncs of 250 ms. That the audit met the same is inferred from its counts: four or five revocations for each try.
+That was shown in virtual time, with syncs of 250 ms.
 
 **Fix.** A request that is given up withholds the leases too.
 
 **Test.** `LeasesDoNotKeepAnImpatientClientFromRenamingOnSlowDrives` in `internal/fs`.
 
 **Left.** Such a rename is still slow: up to 4 s with syncs of 60 ms, and 14 s with syncs of 120 ms.
+
+**The audit's failure is still open.** I took this for its cause, and was wrong: with the fix, and on cores that were less busy, that seed failed again for the same client. No answer was wrong in 132,930 operations.
+In the first run the wait began just after everything had been killed. Every try of the one rename stayed in the cluster until its client hung up, on each of the three front-ends.
+They counted 73 revocations and few retries, and the parent's times last moved about 2 s into the last try. On a copy of those drives, a mount made the same rename at once.
+Whether earlier builds fail that seed was not tried. A dump of a front-end's goroutines during the wait should tell.
+
+    SHOAL_TESTS=full go test ./test/faults/audit -v -timeout 15m -faults.all -faults.seed 91 -audit -run '^TestLeased/as_built'
