@@ -31,6 +31,7 @@ func TestABodyCountsTowardsTheQuotaWhileItComes(t *testing.T) {
 			r := newRig(t)
 			r.setQuota("/bucket", 1<<20)
 			top := r.lookup(bucket)
+			r.bytesOf(top)
 			request := r.request(r.a, "PUT", targetOf(r), "")
 			body, sender := io.Pipe()
 			defer sender.Close()
@@ -56,8 +57,10 @@ func TestARetryIsNotRefusedForTheBodyOfItsFirstAttempt(t *testing.T) {
 	r := newRig(t)
 	r.setQuota("/bucket", 20<<20)
 	top := r.lookup(bucket)
+	r.bytesOf(top) // A draft counts only what comes once its front-end knows of the quota.
 	first := r.request(r.a, "PUT", "/bucket/k", "")
 	body, sender := io.Pipe()
+	defer sender.Close()
 	first.Body, first.ContentLength = body, -1
 	answer := make(chan reply, 1)
 	go func() { answer <- replyOf(r.a.client.Do(first)) }()
@@ -67,7 +70,7 @@ func TestARetryIsNotRefusedForTheBodyOfItsFirstAttempt(t *testing.T) {
 	content, named := string(make([]byte, longBody)), "Amz-Sdk-Invocation-Id: one"
 	r.want("200", r.do(r.a, "PUT", "/bucket/k", content, named, retry))
 	r.bytesOf(top)
-	r.want("QuotaExceeded", r.do(r.a, "PUT", "/bucket/other", content, "Amz-Sdk-Invocation-Id: two", retry))
+	r.want("QuotaExceeded", r.do(r.a, "PUT", "/bucket/other", content[:2<<20], "Amz-Sdk-Invocation-Id: two", retry))
 	sender.Close()
 	<-answer
 }
