@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"shoal/internal/cell"
 	"shoal/internal/cluster"
@@ -103,6 +104,25 @@ func (p peer) Step(_ int, random *rand.Rand) error {
 	return err
 }
 
+// A scoutingPeer sends scouts ahead of each step. Another worker of its session may take them, or update their cells first.
+type scoutingPeer struct{ peer }
+
+func (p scoutingPeer) Step(worker int, random *rand.Rand) error {
+	for _, r := range p.all {
+		defer p.cells.Scout(r.addr).End()
+	}
+	time.Sleep(time.Duration(random.Int64N(int64(hintsAge))))
+	return p.peer.Step(worker, random)
+}
+
+func TestCellsAreLinearizableAndUpdatedOnce(t *testing.T) {
+	stormRegisters(t, func(p peer) stack.Layer { return p })
+}
+
+func TestScoutedCellsAreLinearizableAndUpdatedOnce(t *testing.T) {
+	stormRegisters(t, func(p peer) stack.Layer { return scoutingPeer{p} })
+}
+
 // A bulkPeer takes half of its steps as reads that are large enough for rechecks.
 type bulkPeer struct{ peer }
 
@@ -124,16 +144,12 @@ func (p bulkPeer) Step(client int, random *rand.Rand) error {
 	return err
 }
 
-func TestCellsAreLinearizableAndUpdatedOnce(t *testing.T) {
-	stormOnCells(t, func(p peer) stack.Layer { return p })
-}
-
 func TestRechecksAreLinearizableBesideUpdates(t *testing.T) {
 	testtier.Long(t)
-	stormOnCells(t, func(p peer) stack.Layer { return bulkPeer{p} })
+	stormRegisters(t, func(p peer) stack.Layer { return bulkPeer{p} })
 }
 
-func stormOnCells(t *testing.T, layerOf func(peer) stack.Layer) {
+func stormRegisters(t *testing.T, layerOf func(peer) stack.Layer) {
 	stack.EverySeed(t, func(w *stack.World, random *rand.Rand) {
 		judge, model := join(w), &registers{World: w}
 		for range 1 + random.IntN(3) {
