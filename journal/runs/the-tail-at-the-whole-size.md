@@ -88,3 +88,7 @@ Eight mounts took 52 s of CPU for two rounds, where they had taken 54 for one.
 
 A storm over NFS made 24,300 files a second in one directory, and deleted 20,100. They were listed in 4.4 s over NFS and 5.1 over S3. A checkpoint's delete took 5.2 s over NFS, and 9.7 through mounts.
 Three times, a front-end could not reach one enclosure for over 2 s, and turned its clients away. That was not traced.
+
+## In turn with 25d8cf4e, and with faults
+
+**The questions.** How much of that was the machines'? What do a crawling disk, and a frozen front-end with a destroyed enclosure, now cost? And NFS at fixed addresses, where nobody can be shed?
