@@ -49,4 +49,4 @@ Treating overlapping synchronous writes as [a burst](unstable-writes.md) was tri
 - A front-end that is short of CPU sees most stripes straggle, and so deepens its pipeline for no gain. With 12 front-ends on four busy cores, stalls were 3.10, 2.84 and 2.23 s, against 2.37, 2.58 and 2.53 with a gate that does not grow.
 - `--memory` still defaults to 512 MiB, which at 2.5 GB/s covers a pause of 40 ms. On loopback, where nothing pauses, four times that gained nothing.
 
-[Performance](../../docs/performance.md#full-and-uneven-links) has the figures at the whole size.
+[A later table](../runs/figures-of-earlier-builds.md#full-and-uneven-links) has the figures at the whole size.

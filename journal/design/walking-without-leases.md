@@ -20,7 +20,7 @@ The first two gains are from single runs on four busy cores, where only counts r
 | A view says whether its export squashes root | A private directory costs one request, not two, with no clock involved |
 | A lease is renewed two round trips before its end, and not always a third of its term | By reckoning, up to a quarter fewer renewals. A `stat` takes 2.1 requests, not 2.2 |
 
-On 32 quiet cores, in turn with b52cb85, medians of three. [Performance](../../docs/performance.md#small-calls-through-the-native-mount) has each run of the new build, which had other work on the cluster too.
+On 32 quiet cores, in turn with b52cb85, medians of three. [Performance](../../docs/performance.md#small-calls-through-the-native-mount) has later rates.
 
 | A second | b52cb85 | No leases | With leases |
 |---|---|---|---|

@@ -44,3 +44,5 @@ Measurements and audits, each of the build that it names. [Performance](../../do
 | [the-tail-at-the-whole-size](the-tail-at-the-whole-size.md) | A trace of the last writers. They wait for slow front-ends and for their own small files, and not for enclosures |
 | [audit-of-columns](audit-of-columns.md) | 205 promises checked under faults, with masked stripes, on ec8ec184 and e52bb400 |
 | [one-copy-under-faults](one-copy-under-faults.md) | No old answer under splits and pauses. Three enclosures that die at once now stop all requests |
+| [in-turn-on-32-cores](in-turn-on-32-cores.md) | Against 25d8cf4e, mounts save 2.7 times as fast and S3 a tenth faster. NFS is level, but its small writes and its samples have lost |
+| [figures-of-earlier-builds](figures-of-earlier-builds.md) | Tables that the manual once had: one node alone, peers, uneven links, faults, cold lookups, and the cost of a byte |

@@ -6,7 +6,7 @@ The aim was twice the best peer that promises as much, in every row, or the disk
 - **Through the mounts** it is met for reads, samples and metadata. It is missed for the stall (1.4 times), the worst round (1.5 in the two quiet turns) and files in one directory (1.5).
 - **SeaweedFS syncs no data,** however it is set. With one copy it equals Shoal's stall over S3. Its mounts beat Shoal's at files and metadata, and with one copy at the stall too.
 
-[Performance](../../docs/performance.md#beside-ceph-and-seaweedfs-on-one-disk) has the medians. The build was ce74502e.
+[These tables](figures-of-earlier-builds.md#beside-ceph-and-seaweedfs-on-one-disk) have the medians. The build was ce74502e.
 
 ## The systems
 
