@@ -41,7 +41,7 @@ Measurements and audits, each of the build that it names. [Performance](../../do
 | [columns-at-the-whole-size](columns-at-the-whole-size.md) | The stall falls from over 5 times the limit to about 2. The tail is a slow front-end, and with shedding a slow client |
 | [reads-and-mounts-at-the-whole-size](reads-and-mounts-at-the-whole-size.md) | Saves take 1.2 to 2.2 times the limit through every interface, where 25d8cf4e takes 2.0 to 3.9. A slow front-end that cannot shed, or a slow client, makes it 2.8 to 3.8 |
 | [samples-and-restores-traced](samples-and-restores-traced.md) | On 32 cores, samples wait for the benchmark's own readers, and then for a core at each hop. A restore's cost is its small files' messages |
-| [the-tail-at-the-whole-size](the-tail-at-the-whole-size.md) | A trace of the last writers. They wait for slow front-ends and for their own small files, and not for enclosures |
+| [the-tail-at-the-whole-size](the-tail-at-the-whole-size.md) | The last writers wait for slow front-ends and for their own small files, and a crawling disk sets the worst round. With the cures, saves take 1.2 to 1.7 times the limit |
 | [audit-of-columns](audit-of-columns.md) | 205 promises checked under faults, with masked stripes, on ec8ec184 and e52bb400 |
 | [one-copy-under-faults](one-copy-under-faults.md) | No old answer under splits and pauses. Three enclosures that die at once now stop all requests |
 | [in-turn-on-32-cores](in-turn-on-32-cores.md) | Against 25d8cf4e, mounts save 2.7 times as fast and S3 a tenth faster. NFS is level, but its small writes and its samples have lost |

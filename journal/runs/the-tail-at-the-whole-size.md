@@ -92,3 +92,33 @@ Three times, a front-end could not reach one enclosure for over 2 s, and turned 
 ## In turn with 25d8cf4e, and with faults
 
 **The questions.** How much of that was the machines'? What do a crawling disk, and a frozen front-end with a destroyed enclosure, now cost? And NFS at fixed addresses, where nobody can be shed?
+
+**The answer.** On the same machines, **this build took 1.4 to 1.7 times the limit, and 25d8cf4e 2.9 to 3.0,** or about 4.6 through mounts. A crawling disk made it 1.7, fixed addresses 2.0, and **the two faults 2.6,** where the aim is 2.5.
+
+These were 128 other machines. The build was cf79e1cf, which was also the loader for both. Each group of rows had a new cluster, and they ran in this order. **Each figure is one round.**
+The benchmark played a balancer for both builds, but for the mounts and the last row. Every answer was right in the jobs that ended. The run cost 138 core-hours.
+
+| Save | Stall, s | Limit | Of it | Writers: half, 90%, last | Why the last were last | Samples' p99, s | Restore, s; limit 6.8 to 7.1 |
+|---|---|---|---|---|---|---|---|
+| NFS | 13.0 | 8.5 | 1.5 | 9.7, 10.4, 12.7 | A few writers, of which six in twenty were on one front-end | 0.30 | 9.6 |
+| S3 | 12.1 | 8.4 | 1.4 | 9.8, 10.5, 11.9 | Their small files, on a front-end whose host withheld 21% | 0.43 | **18.7**, for a slow client |
+| 192 mounts | 14.0 | 8.3 | 1.7 | 11.3, 12.3, 13.5 | Their small files took 3.1 s | **3.9** | 11.3 |
+| NFS; one enclosure's syncs take 0.8 s for 15 s | 14.8 | 8.5 | 1.7 | 13.3, 14.0, 14.5 | All waited for it. It was avoided 4.1 s after the fault began | 2.6 | 10.3 |
+| NFS; an enclosure is killed in mid-save, and a front-end frozen 11 s later | **21.0** | 8.1 | 2.6 | 13.0, 18.2, 20.7 | The faults, and an enclosure whose host withheld 40% | 0.29 | 10.0 |
+| 25d8cf4e: NFS | 24.2 | 8.0 | 3.0 | 12.3, 13.9, 23.4 | A front-end whose host withheld 58% | 0.41 | 11.8 |
+| ...S3 | 23.7 | 8.1 | 2.9 | 10.9, 12.8, 22.6 | Two such front-ends | 0.42 | 13.3 |
+| ...mounts | 37.6 | | | | The job then passed its deadline of 110 s, and printed no table | | |
+| This build with no flag: NFS at fixed addresses | 16.3 | 8.1 | 2.0 | 8.9, 9.4, 15.7 | A front-end whose host withheld 55% | 0.33 | 9.3 |
+
+The freeze was meant for the peak, but its trigger came late, so it struck the tail. The machines' time was spent as in the last table.
+
+Eighteen times, a front-end could not reach one enclosure, and turned its clients away. At least twelve of those came about 20 s before a save, when the bare relay fills the links.
+
+## What stands in the way
+
+- **Nine writers in ten** end at 1.1 to 1.3 times the limit over NFS and S3. Parity and holes account for most of that, and small files in series for the rest.
+- **A client at a fixed address cannot leave a slow front-end.** Its tail was 6.3 s. [Handing its bytes to a fellow](../design/standing-aside.md) could gain a third at most, by a count.
+- **Pages wait for three copies,** so a crawling disk stops everybody until it is avoided.
+- **The two faults** add 8 s to a save. That was not traced, and neither was struck by itself.
+- **Mounts** have samples that wait for seconds, and slow small files in the tail. Waiting for the clients' cores is the guess.
+- **Restores** wait for the slowest client machine, which is outside Shoal.
