@@ -177,3 +177,25 @@ func TestLeasesDoNotKeepAnImpatientClientFromRenamingOnSlowDrives(t *testing.T) 
 		}
 	})
 }
+
+// The old name has changed so often that the rename looks for its own id beside the directory. That record and
+// the new name are both absent, in two leaves, and the lease stops the commit when both have had its intents.
+func TestALeasedDirectoryIsRenamedFromANameThatHasOftenChanged(t *testing.T) {
+	play(t, func(s *scene) {
+		s.build("p/ p/current/")
+		for range 10 {
+			s.do(s.rename("p/current", "p/old"), s.rename("p/old", "p/current"))
+		}
+		s.scatter()
+		time.Sleep(5 * time.Second)
+		parent := s.ino("p")
+		if !s.getsLease(s.ino("p/current")) {
+			t.Fatal("the directory is not leased")
+		}
+		ctx, cancel := context.WithTimeout(s.Context(), 16*time.Second)
+		defer cancel()
+		_, _, err := s.a.Rename(ctx, s.caller(), parent, "current", parent, "new")
+		s.Must(err)
+		s.expect("p/ p/new/")
+	})
+}

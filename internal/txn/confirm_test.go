@@ -467,3 +467,31 @@ func TestARefusalByTheWorkThatComesFirstRestsOnNoHint(t *testing.T) {
 		}))
 	})
 }
+
+// A commit that an edit refuses has itself changed the other leaves, by placing intents and withdrawing them.
+// If that made their absent records look as if they had come and gone, no attempt could ever confirm them.
+func TestAnEditsRefusalEndsATransactionThatFoundRecordsAbsentInTwoLeaves(t *testing.T) {
+	for name, claims := range map[string]bool{"intents": false, "claim": true} {
+		t.Run(name, func(t *testing.T) {
+			withPair(t, func(p pair) {
+				lastKey, errRefused := []byte("other"), errors.New("refused")
+				p.must(p.db.tree.Cut(p.Context(), lastKey))
+				err := p.db.Run(p.Context(), func(tx *Tx) error {
+					if tx.attempt > eagerAttempts {
+						return errors.New("it keeps starting again")
+					}
+					if claims {
+						tx.CommitWhileYoung()
+					}
+					tx.Get(inodeKey)
+					tx.Get(nameKey)
+					tx.Edit(lastKey, func([]byte) ([]byte, error) { return nil, errRefused })
+					return nil
+				})
+				if err != errRefused {
+					p.Errorf("got %v", err)
+				}
+			})
+		})
+	}
+}
