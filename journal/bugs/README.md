@@ -262,6 +262,7 @@ These were fixed, or shown to be [beyond any server](../../docs/promises.md#what
 | [FS12, FENCE3](fs12-directory-times-stand-still.md) | An acked name could appear in a directory whose times stood still |
 | [FS16](fs16-write-under-new-privileges.md) | A woken write changed a file after `chown` and `chmod u+s`, and left no sign |
 | [HALYARD8](halyard8-repeated-create-without-attributes.md) | A native mount gave EIO for a repeated CREATE whose file and right had gone |
+| [HANG1](hang1-own-intents-look-like-a-rival.md) | A transaction took its own intents for a rival's changes, and a rename never ended |
 | [HERD1](herd1-repeated-batch-of-deletes.md) | A repeated DeleteObjects could outlast its client's patience on every front-end |
 | [KELP2](kelp2-file-turns-into-a-link.md) | A listing left out a key whose file was being replaced by a link to a file |
 | [KELP3](kelp3-repeated-conditional-completion.md) | A conditional CompleteMultipartUpload that was repeated early got 412 for its own object |

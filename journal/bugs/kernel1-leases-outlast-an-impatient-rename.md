@@ -13,9 +13,5 @@ That was shown in virtual time, with syncs of 250 ms.
 
 **Left.** Such a rename is still slow: up to 4 s with syncs of 60 ms, and 14 s with syncs of 120 ms.
 
-**The audit's failure is still open.** I took this for its cause, and was wrong: with the fix, and on cores that were less busy, that seed failed again for the same client. No answer was wrong in 132,930 operations.
-In the first run the wait began just after everything had been killed. Every try of the one rename stayed in the cluster until its client hung up, on each of the three front-ends.
-They counted 73 revocations and few retries, and the parent's times last moved about 2 s into the last try. On a copy of those drives, a mount made the same rename at once.
-Whether earlier builds fail that seed was not tried. A dump of a front-end's goroutines during the wait should tell.
-
-    SHOAL_TESTS=full go test ./test/faults/audit -v -timeout 15m -faults.all -faults.seed 91 -audit -run '^TestLeased/as_built'
+**That was not the audit's failure.** I took it for its cause, and was wrong: with the fix, and on cores that were less busy, that seed failed again for the same client.
+The cause was [HANG1](hang1-own-intents-look-like-a-rival.md).

@@ -1,0 +1,32 @@
+# HANG1: a transaction took its own intents for a rival's changes, and started again for ever
+
+**Found by** `scripts/audit.sh 91 leases`, twice. An NFS client had no answer to its rename of a directory for three minutes, on any front-end, while all other calls were served.
+No answer was wrong in 132,930 operations. The bug is old: both tests below fail on 25d8cf4e.
+
+**Cause.** When an edit refuses a commit over several leaves, the transaction withdraws its intents, and confirms its reads before it believes the refusal.
+An absent record may have come and gone, so `confirmReads` accepts absences in at most one leaf that has changed since the transaction got it.
+But every leaf that had taken an intent had changed, twice, by the transaction's own swaps. With absent records in two such leaves, each attempt failed as the last had.
+
+The audit's rename met all the conditions:
+
+1. Its new name was absent.
+2. Its old name had changed more than eight times lately, so the rename looked for its own id in a record beside the directory. That was absent too.
+3. The parent had grown, and those two keys fell in different leaves. That depends on the id and the name, which every try of one call shares.
+4. Mounts had leased a directory in a further leaf, so that edit was refused with `dirIsLeased`. The refusal never came out of `txn`, so nobody revoked the lease.
+
+Any other refusal by an edit would do for the fourth. The state of the audit's leaves was not looked at: these conditions are from the code, and from a test that has the same signs.
+
+**How it was found.** The dumps of goroutines were taken too late. But the front-ends had held the rename for about 20, 80 and 106 s, and had counted 2,988, 3,763 and 4,726 retries.
+Their commits over several leaves rose likewise, and their waits and claims did not. So it was a loop of failed commits, at the pace of the back-off, with no rival.
+
+**Wrong guesses.** [KERNEL1](kernel1-leases-outlast-an-impatient-rename.md), which is a bug of its own. The intents of the front-ends that had just been killed. Pipelined updates, and `Tx.knowsAborted`, which 25d8cf4e lacks.
+
+**Fix.** `Tx.withdraw` lets go of the copies of the leaves that took intents. The check then starts from the hints that the withdrawal has left, which costs no message.
+Those records were checked when their intents were placed, and nobody could change them while those stood. The other leaves are judged as before.
+
+| Not taken | Why |
+|---|---|
+| Believe a prerequisite without confirming | A final refusal would still loop |
+| Read every leaf afresh before confirming | It costs a trip for each, and forgets what the untouched leaves show |
+
+**Tests.** `AnEditsRefusalEndsATransactionThatFoundRecordsAbsentInTwoLeaves` in `internal/txn`, and `ALeasedDirectoryIsRenamedFromANameThatHasOftenChanged` in `internal/fs`.
