@@ -30,3 +30,4 @@ Those records were checked when their intents were placed, and nobody could chan
 | Read every leaf afresh before confirming | It costs a trip for each, and forgets what the untouched leaves show |
 
 **Tests.** `AnEditsRefusalEndsATransactionThatFoundRecordsAbsentInTwoLeaves` in `internal/txn`, and `ALeasedDirectoryIsRenamedFromANameThatHasOftenChanged` in `internal/fs`.
+With the fix, the audit's `as built` case passed at that seed in its one run, with 143,749 operations checked. Its case with long leases was not run.
