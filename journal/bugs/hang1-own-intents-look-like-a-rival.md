@@ -29,4 +29,9 @@ Those records were checked when their intents were placed, and nobody could chan
 | Believe a prerequisite without confirming | A final refusal would still loop |
 | Read every leaf afresh before confirming | It costs a trip for each, and forgets what the untouched leaves show |
 
+**An older hole beside it.** Intents are placed side by side, so an edit may refuse before another leaf's intent stands. A record that is absent at the check may have been there at the refusal.
+Nothing looked at the refusing record again, so the answer could be true at no instant. `Tx.watchRefusals` now confirms, with the reads, that the edit still refuses.
+To require the same value would be stricter, but could starve on a busy record. So, as with any watch, a record that stops refusing and begins again between the looks is not noticed.
+`AnEditsRefusalAndTheAbsencesHoldAtOneInstant` depends on the order of goroutines: of 200 cases, 78 failed before either change, 69 with `withdraw` alone, and none with both.
+
 **Tests.** `AnEditsRefusalEndsATransactionThatFoundRecordsAbsentInTwoLeaves` in `internal/txn`, and `ALeasedDirectoryIsRenamedFromANameThatHasOftenChanged` in `internal/fs`.
