@@ -36,3 +36,4 @@ To require the same value would be stricter, but could starve on a busy record. 
 
 **Tests.** `AnEditsRefusalEndsATransactionThatFoundRecordsAbsentInTwoLeaves` in `internal/txn`, and `ALeasedDirectoryIsRenamedFromANameThatHasOftenChanged` in `internal/fs`.
 With the fix, the audit's `as built` case passed at that seed in its one run, with 143,749 operations checked. Its case with long leases was not run.
+With both changes, the simulation passed 10,000 seeds from 93,000,000.

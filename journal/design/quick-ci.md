@@ -28,6 +28,8 @@ With 83 tests run twice, the events of 1,479 worlds in 1,552 had differed. Now t
 | A quiet machine, with much of the build cached | 15 min 15 s |
 | No cache and no packages, while eight other builds ran | 21 min 53 s, of which the tests in virtual time took 19 min 45 s |
 | With columns, the benchmark of long round trips and shedding added, and little else running | 20 min 55 s, with many seeds failing and replayed; then 19 min 30 s |
+| With one-copy lookups, jobs and the new mount; no build cache, and other builds at idle priority | 25 min 23 s |
+| With copies and pipelined updates too, and [the race suite mended](#the-race-suite); no build cache | 21 min 18 s beside other tests; then 19 min 49 s on a nearly quiet machine |
 
 **Not taken.** Leaving the simulated fabric uninstrumented saves 24% under the detector, but would hide races on an Op's buffers. Heartbeats and probes are 38% of the simulated messages,
 but fewer would change what is tested. Formatting (3%), decoding the map (4%) and the collector (under 5%) are minor. Twelve minutes would need a second machine.
