@@ -18,7 +18,7 @@ spec:
       annotations: {prometheus.io/scrape: "true", prometheus.io/port: "9002"}
     spec:
       automountServiceAccountToken: false
-      # Kubernetes gives added capabilities only to root, so the namespace must allow that: see docs/deploying.md.
+      # Kubernetes gives added capabilities only to root, so the namespace must allow that: see docs/corner-cases.md.
       securityContext: {runAsUser: 0, fsGroup: 65532}
       topologySpreadConstraints:
         - maxSkew: 1

@@ -18,7 +18,7 @@ This was the changelog of the first release. "The README" is its list of open bu
 ## Faster
 
 - After a restart, only what was lately written to a drive is verified. That no longer takes longer as the drive fills.
-- The native mount's writes may be [unstable](../../docs/nfs.md#unstable-writes) until `fsync` or `close`. At a8caa72, one writer that works so was 1.7 times as fast as with durable writes. That takes `write-behind`.
+- The native mount's writes may be [unstable](../../docs/corner-cases.md#unstable-writes) until `fsync` or `close`. At a8caa72, one writer that works so was 1.7 times as fast as with durable writes. That takes `write-behind`.
   Linux's own client still gets durable writes.
 - Reading large files takes less CPU. [Performance](../runs/one-machine.md#the-cost-of-a-byte) has the figures, and the targets that are still missed.
 - In a cluster of eight enclosures or more, one that cannot keep up is left out of new stripes for a while, and no longer sets the pace of all.

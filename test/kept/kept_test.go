@@ -17,7 +17,7 @@ import (
 	"shoal/test/testtier"
 )
 
-// If this fails, the change that broke it needs a feature. See docs/upgrading.md.
+// If this fails, the change that broke it needs a feature. See docs/internals/formats.md.
 func TestThisBuildOpensEveryKeptCluster(t *testing.T) {
 	forEachArchive(t, func(t *testing.T, binary, archive string) error {
 		return Check(t.Context(), binary, archive, t.TempDir())
