@@ -32,7 +32,7 @@ for arch in amd64 arm64; do
 	ln -s shoal "$tree/mount.shoal"
 	cp -r "$work/completions" "$tree"
 	# The manual comes with all that it links to.
-	cp -r --parents LICENSE {README,CHANGELOG,CONTRIBUTING}.md docs deploy examples journal test/faults/README.md "$tree"
+	cp -r --parents LICENSE {README,CHANGELOG,CONTRIBUTING}.md docs deploy examples journal test/faults/{README,PROMISES}.md "$tree"
 	tar --create --gzip --owner 0 --group 0 --file "dist/$name.tar.gz" --directory "$work" "$name"
 	env --chdir "$tree" GOARCH=$arch PACKAGE_VERSION="$version" \
 		"$work/nfpm" package --config deploy/nfpm.yaml --packager deb --target "$repo/dist"

@@ -15,7 +15,7 @@ cmp shoal_*/mount.shoal usr/bin/shoal
 [[ $(readlink usr/sbin/mount.shoal) == /usr/bin/shoal ]]
 ls usr/lib/systemd/system/shoal-{enclosure,frontend,server@}.service "$dist"/shoal_*_{amd64,arm64}.{deb,tar.gz}
 grep -q __start_shoal usr/share/bash-completion/completions/shoal
-./links {shoal_*,usr/share/doc/shoal}/{README.md,CHANGELOG.md,docs/*.md,docs/internals/*.md}
+./links {shoal_*,usr/share/doc/shoal}/{*.md,docs/*.md,docs/internals/*.md}
 PATH=$work/usr/bin:$PATH
 [[ $(shoal version) == "shoal $(dpkg-deb --field "$dist"/shoal_*_"$arch".deb Version),"* ]]
 built_with=$(go version -m usr/bin/shoal)

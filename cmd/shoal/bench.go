@@ -180,8 +180,8 @@ func (b *benchFlags) command(name, short string, w bench.Workload) (*cobra.Comma
 		prepareHeap(headroom, headroom)
 		result, err := bench.Run(cmd.Context(), b.Options, w)
 		if errors.Is(err, nfsclient.ErrAccess) {
-			return fmt.Errorf("%w; bench acts as root from an unprivileged port, so use 'shoal export add %s --network THIS-HOST --any-port --no-root-squash'",
-				err, b.Cluster.Export)
+			return fmt.Errorf("%w; bench acts as root from an unprivileged port, so use 'shoal export add %s --network THIS-HOST --any-port --no-root-squash'; "+
+				`to keep it to one directory, name that as "export" in the cluster file`, err, b.Cluster.Export)
 		}
 		if result == nil {
 			return err

@@ -1,6 +1,6 @@
 # DEEP1: after an outage, snapshots were not measured for a long time
 
-**Found by** a tester of this round's first fixes. 613619b0 has it too.
+**Found by** a tester of the first fixes after 613619b0, which has it too.
 
 **How it showed.** The enclosures stalled for 20 s. A project's snapshots then grew to 25 times its held limit, and were listed as holding nothing.
 
