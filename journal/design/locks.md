@@ -96,5 +96,5 @@ A report of a reboot releases only locks with a *lower* boot number, and not all
 
 ## What is left
 
-- A callback cannot be made safe by construction, since Linux matches it by process and range and ignores its cookie. [The page](../../docs/locks.md#requests-that-are-late-or-sent-twice) gives the window.
+- A callback cannot be made safe by construction, since Linux matches it by process and range and ignores its cookie. [The page](../../docs/corner-cases.md#requests-for-locks-that-are-late-or-sent-twice) gives the window.
 - There is no queue on the media, so no fairness between front-ends. One would make every dead waiter hold up the rest.
