@@ -75,6 +75,7 @@ func newRootCommand() *cobra.Command {
 		newJobsCommand(),
 		newReplicateCommand(),
 		newRestoreCommand(),
+		newImportCommand(),
 		newAddressCommand(),
 		newLocksCommand(),
 		newGrowCommand(),

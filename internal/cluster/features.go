@@ -74,6 +74,10 @@ const PipelinedUpdates Feature = "pipelined-updates"
 // newFeatures says when it is off. See journal/design/sorted-uploads.md, which has what it gains.
 const SortedUploads Feature = "sorted-uploads"
 
+// Imports lets 'shoal import' leave a note in the tag of each inode that it makes, by which it resumes and catches up.
+// newFeatures says when it is off. See journal/design/import.md, which has what it gains.
+const Imports Feature = "imports"
+
 // newFeatures lists those that this build can do without, the oldest first. Add each at the end.
 //
 // An upgraded cluster has them off, so that its nodes can go back to the last release. Each one's comment
@@ -93,6 +97,7 @@ var newFeatures = []Feature{
 	History,
 	PipelinedUpdates,
 	SortedUploads,
+	Imports,
 }
 
 // knownFeatures only grows, so its length is all that a session need tell the others.

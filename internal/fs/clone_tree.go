@@ -257,7 +257,7 @@ func (c *cloning) beginDir(v *dirVisit) error {
 }
 
 // finishDir sets the mtime that filling a directory has moved, and what S3 knows of the directory.
-// It sets the mode again, since a new directory inherits its parent's setgid bit.
+// It sets the mode again, since an earlier build's step lets a directory inherit its parent's setgid bit.
 func (c *cloning) finishDir(dir, made Ino) error {
 	source, err := c.f.readInode(c.past, dir)
 	if err != nil {

@@ -12,7 +12,7 @@ import (
 	"shoal/internal/pace"
 )
 
-// A Builder makes inodes from descriptions, in a tree that nobody else uses yet. It checks no permissions.
+// A Builder makes inodes from descriptions, and never under a name that is taken. It checks no permissions.
 // Its methods may be called concurrently, but only one at a time for one inode.
 type Builder struct {
 	f   *FS
@@ -54,7 +54,10 @@ func (b *Builder) Make(name schema.NameIn, d *Description, content io.Reader) (i
 	if d.Kind == Regular {
 		ino, err = b.makeFile(name, d, content)
 	} else {
-		spec := Spec{Kind: d.Kind, Attrs: d.settable(), Device: d.Device}
+		spec := Spec{Kind: d.Kind, Attrs: d.settable(), Device: d.Device, Shared: d.IsShared, tag: d.Tag}
+		if d.IsKey {
+			spec.flags = schema.Marked
+		}
 		if d.Kind == Symlink {
 			spec.Target = string(d.Blob)
 		}

@@ -60,21 +60,24 @@ func (c *Changes) AsNew(ctx context.Context, inos []Ino) ([]InodeChange, error) 
 }
 
 // Describe returns an inode as the second snapshot has it.
-func (c *Changes) Describe(ctx context.Context, change *InodeChange) (d Description, err error) {
-	ctx, n := c.to.asOf(ctx), &change.after
+func (c *Changes) Describe(ctx context.Context, change *InodeChange) (Description, error) {
+	return c.f.describe(c.to.asOf(ctx), &change.after)
+}
+
+func (f *FS) describe(ctx context.Context, n *schema.Inode) (d Description, err error) {
 	d = Description{
 		Kind: n.Kind, Mode: n.Mode, UID: n.UID, GID: n.GID, Size: n.Size, Device: n.Device, Atime: n.Atime, Ctime: n.Ctime, IsBusyFile: n.IsBusyFile(),
 		Mtime: n.AttrAt(0).Mtime, LastMtime: n.AttrAt(math.MaxInt64).Mtime, Tag: bytes.Clone(n.Tag), Blob: bytes.Clone(n.Blob),
 		IsShared: n.Shared, IsKey: n.Is(schema.Marked), IsImplied: n.Is(schema.Implied), KeepsFirstOwner: n.Is(schema.KeepsFirstOwner),
 	}
 	if n.BlobSize > len(n.Blob) {
-		err = c.f.run(ctx, func(tx *txn.Tx) (err error) {
+		err = f.run(ctx, func(tx *txn.Tx) (err error) {
 			d.Blob, err = readBlob(n, tx)
 			return err
 		})
 	}
 	if err == nil && n.Xattrs.Size > 0 {
-		_, d.Xattrs, err = c.f.readXattrs(ctx, n.Ino)
+		_, d.Xattrs, err = f.readXattrs(ctx, n.Ino)
 	}
 	return d, err
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -26,6 +27,14 @@ var errTooSlow = fmt.Errorf("the store has not answered within %v", requestTimeo
 
 // Open makes no request.
 func (t Target) Open() (Store, error) {
+	s, err := t.open(maxRequests)
+	if err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+func (t Target) open(connections int) (*s3Store, error) {
 	endpoint, err := t.parseEndpoint()
 	if err != nil {
 		return nil, err
@@ -35,7 +44,7 @@ func (t Target) Open() (Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport.MaxIdleConnsPerHost = maxRequests
+	transport.MaxIdleConnsPerHost, transport.MaxIdleConns = connections, connections
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds: credentials.NewStaticV4(t.accessKey, t.secretKey, t.sessionToken), Secure: isSecure,
 		Region: t.Region, Transport: privateBuckets{transport}, MaxRetries: maxAttempts,
@@ -119,35 +128,46 @@ func (s *s3Store) put(ctx context.Context, key string, data []byte, o minio.PutO
 	return s.explain(ctx, "write", key, err)
 }
 
-func (s *s3Store) Get(ctx context.Context, key string, offset, length int64) (data []byte, err error) {
+func (s *s3Store) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	data, _, err := s.get(ctx, key, offset, length)
+	return data, err
+}
+
+func (s *s3Store) get(ctx context.Context, key string, offset, length int64) (_ []byte, _ http.Header, err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, requestTimeout, errTooSlow)
 	defer cancel()
 	var o minio.GetObjectOptions
 	if length > 0 {
 		if err := o.SetRange(offset, offset+length-1); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	// The client repeats a request that fails, but not one whose body breaks off.
 	for range maxAttempts {
-		body, _, _, refusal := s.client.GetObject(ctx, s.bucket, s.prefix+key, o)
+		body, _, header, refusal := s.client.GetObject(ctx, s.bucket, s.prefix+key, o)
 		if minio.ToErrorResponse(refusal).StatusCode == http.StatusRequestedRangeNotSatisfiable {
-			return nil, nil
+			return nil, nil, nil
 		}
 		if refusal != nil {
-			return nil, s.explain(ctx, "read", key, refusal)
+			return nil, nil, s.explain(ctx, "read", key, refusal)
 		}
 		into := bytes.NewBuffer(make([]byte, 0, length+bytes.MinRead))
 		_, err = into.ReadFrom(io.LimitReader(body, cmp.Or(length, maxManifest)))
 		body.Close()
 		if err == nil {
-			return into.Bytes(), nil
+			return into.Bytes(), header, nil
 		}
 	}
-	return nil, s.explain(ctx, "read", key, err)
+	return nil, nil, s.explain(ctx, "read", key, err)
 }
 
 func (s *s3Store) List(ctx context.Context, prefix string, visit func(string) error) error {
+	return ignoring(s.list(ctx, prefix, func(o Object) error { return visit(o.Key) }), errNoBucket)
+}
+
+var errNoBucket = errors.New("no such bucket")
+
+func (s *s3Store) list(ctx context.Context, prefix string, visit func(Object) error) error {
 	// A listing may have any length, so the limit is on each wait for the store.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -155,10 +175,14 @@ func (s *s3Store) List(ctx context.Context, prefix string, visit func(string) er
 	defer patience.Stop()
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + prefix, Recursive: true}) {
 		if object.Err != nil {
-			return ignoring(s.explain(ctx, "list", prefix, object.Err), ErrNoKey)
+			err := s.explain(ctx, "list", prefix, object.Err)
+			if errors.Is(err, ErrNoKey) {
+				return fmt.Errorf("s3://%s: %w", s.bucket, errNoBucket)
+			}
+			return err
 		}
 		patience.Stop()
-		if err := visit(strings.TrimPrefix(object.Key, s.prefix)); err != nil {
+		if err := visit(Object{strings.TrimPrefix(object.Key, s.prefix), object.ETag, object.Size, object.LastModified}); err != nil {
 			return err
 		}
 		patience.Reset(requestTimeout)

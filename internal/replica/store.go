@@ -34,14 +34,22 @@ type patientStore struct{ Store }
 
 const outagePatience, outagePoll = 5 * time.Minute, 2 * time.Second
 
-func (s patientStore) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+func (s patientStore) Get(ctx context.Context, key string, offset, length int64) (data []byte, err error) {
+	err = patiently(ctx, func() (err error) {
+		data, err = s.Store.Get(ctx, key, offset, length)
+		return err
+	})
+	return data, err
+}
+
+func patiently(ctx context.Context, request func() error) error {
 	for began := time.Now(); ; {
-		data, err := s.Store.Get(ctx, key, offset, length)
+		err := request()
 		if !errors.Is(err, ErrNoAnswer) || time.Since(began) > outagePatience {
-			return data, err
+			return err
 		}
 		if err := pace.Sleep(ctx, outagePoll); err != nil {
-			return nil, err
+			return err
 		}
 	}
 }

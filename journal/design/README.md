@@ -64,7 +64,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [map](map.md) | A Paxos register on passive witnesses, the policy, and sessions |
 | [change-marks](change-marks.md) | A diff that reads only what has changed, and cannot miss a change |
 | [replication](replication.md) | Copies of a project in any S3 store, and their restore |
-| [import](import.md) | Bringing in a directory or a bucket, with no record of progress; a patch, not yet adopted |
+| [import](import.md) | Bringing in a directory or a bucket, with no record of progress |
 | [history](history.md) | A record of who ran each command, which never stops one |
 | [find](find.md) | Searching a tree in rounds that are sorted by inode |
 | [cuts](cuts.md) | The instant of a snapshot, made with two epochs and no coordinator |

@@ -1,7 +1,6 @@
 # Importing a directory or a bucket
 
-*2027-01-10. Not adopted yet.* [import.patch](import.patch) has `shoal import`, its tests, its benchmark and its page of the manual. It works on a local cluster.
-Nobody but its author has tested it, it has not been through CI, and it misses its goals for speed. See [what is missing](#what-is-missing).
+*2027-01-10.* `internal/importer`, and [its page of the manual](../../docs/import.md).
 
 **Problem.** rclone brings in 1,250 small files a second, and drops owners and times. The goals were 20,000 a second on four cores, 1.8 times that
 with two importers, and memory that does not grow. An import must resume, catch up and verify, and never damage what users have at its path.
@@ -13,7 +12,8 @@ as any concurrent writes do. A bucket is read through the client of `replica`, s
 
 There is no record of progress. Each inode gets a note of three hashes at the end of its S3 tag: its source and path, the source's version, and the attributes that it was given.
 The tag is written with the inode, and any write drops it. So the note says whether a file is current, and whether it is still the importer's to replace.
-The tag's readers ignore what follows it, in 25d8cf4e too, so the patch adds no feature.
+It is a new stored form, behind the feature `imports`. 25d8cf4e ignores what follows a tag, but the builds since restores take any further byte to mean a derived ETag.
+Two ways to do without a feature failed. In the checksum's field, every build serves the note as a checksum with no name. In the MD5's field there is no room for another store's ETag.
 
 | Question | Chosen | Rejected |
 |---|---|---|
@@ -25,7 +25,8 @@ The tag's readers ignore what follows it, in 25d8cf4e too, so the patch adds no 
 | Hard links | Names wait until all are found, in part 1 | Linking to the first that is found makes a copy when a later run meets a new name before the old one. A table in the cluster would be bounded, and is a new stored form |
 | Keys `a` and `a/b` | `a` is refused | The other way refuses a whole tree for one marker |
 
-`fs` gains `Builder.Find`, `Move` and `Retag`. Clones and restores now make a directory without its parent's setgid bit, where they took that off afterwards.
+`fs` gains `Builder.Find`, `Move` and `Retag`. Clones and restores now make a directory without its parent's setgid bit, where they took that off afterwards. What they leave is the same.
+An import needs that, since its note has the mode with which the inode is written.
 
 ## Figures
 

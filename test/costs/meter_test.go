@@ -26,6 +26,8 @@ type traffic struct {
 	messages int
 	// Bytes read from stripes, and from the buffer tier.
 	stripeBytes, bufferBytes int
+	// stripeReads counts the Ops that read those from stripes.
+	stripeReads int
 }
 
 // A meter is a fabric with steady delays, on top of one with none.
@@ -84,6 +86,7 @@ func (l *meteredLink) count(op *fabric.Op) {
 	}
 	if op.Space == fabric.Bulk {
 		l.stripeBytes += op.ReadLength()
+		l.stripeReads += min(op.ReadLength(), 1)
 	} else if op.Space == fabric.Fast && op.Offset >= l.bufferStart {
 		l.bufferBytes += len(op.Into)
 	}

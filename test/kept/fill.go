@@ -255,6 +255,7 @@ func (f *filler) fill() (manifest, error) {
 	f.fillSnapshots(&m)
 	f.fillChangeMarks(&m)
 	f.fillSchedule("/project", m.Listings)
+	f.fillImports(&m)
 	f.fillEndedJob()
 	f.do(func() error { return f.survey(f.ctx, f.root, "", m.Files) })
 	for path, data := range f.written {

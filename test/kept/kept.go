@@ -68,6 +68,8 @@ type manifest struct {
 	Diffs map[string]diffs
 	// UnfinishedJob, if it has an ID, was under way.
 	UnfinishedJob listedJob
+	// Imported has no URL if nothing was.
+	Imported importedBucket
 }
 
 // A bucketSetting is some text that a GET of a bucket's subresource must still return.
@@ -376,6 +378,9 @@ func (c *instance) checkInUse(ctx context.Context, m manifest) error {
 			return err
 		}
 		want[path] = description
+	}
+	if err := c.expectImport(ctx, m.Imported, 0); err != nil {
+		return err
 	}
 	// New data must find room without taking any that old data has.
 	const bucket = "later"

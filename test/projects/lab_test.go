@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -50,9 +51,14 @@ func playWithoutUpkeep(t *testing.T, script func(*lab)) {
 }
 
 // atEveryWrite plays a script once for each write at which a can be paused.
-func atEveryWrite(t *testing.T, script func(*lab, stack.Pause)) {
+func atEveryWrite(t *testing.T, script func(*lab, stack.Pause)) { atEveryNthWrite(t, 1, script) }
+
+func atEveryNthWrite(t *testing.T, n int, script func(*lab, stack.Pause)) {
 	t.Parallel()
-	for step, pause := range stack.PausesAt(func(op *fabric.Op) bool { return len(op.Patches) > 0 && !op.Urgent }) {
+	var writes atomic.Int64
+	counts := func(op *fabric.Op) bool { return len(op.Patches) > 0 && !op.Urgent && writes.Add(1)%int64(n) == 0 }
+	for step, pause := range stack.PausesAt(counts) {
+		writes.Store(0)
 		t.Run(fmt.Sprint(step), func(t *testing.T) {
 			playWithoutUpkeep(t, func(l *lab) { script(l, pause) })
 		})
