@@ -103,28 +103,61 @@ func (b *Builder) runBatch(dir Ino, files []*unnamedFile) {
 	if err != nil || parent.Kind != Directory {
 		return
 	}
-	slices.SortFunc(files, func(x, y *unnamedFile) int { return cmp.Compare(x.draft.ino, y.draft.ino) })
-	b.eachLeafOf(files, func(file *unnamedFile) []byte { return file.draft.ino.Key() }, func(some []*unnamedFile) {
-		b.writeInodes(&parent, some)
-	})
 	for _, file := range files {
 		file.key = b.f.guessEntryKey(&parent, file.name.Name)
 	}
-	slices.SortFunc(files, func(x, y *unnamedFile) int { return bytes.Compare(x.key, y.key) })
+	byName := slices.SortedFunc(slices.Values(files), func(x, y *unnamedFile) int { return bytes.Compare(x.key, y.key) })
 	// One transaction must not set a name twice.
-	files = slices.CompactFunc(files, func(x, y *unnamedFile) bool { return x.name == y.name })
-	b.eachLeafOf(files, func(file *unnamedFile) []byte { return file.key }, b.writeNames)
+	byName = slices.CompactFunc(byName, func(x, y *unnamedFile) bool { return x.name == y.name })
+	var preparing sync.WaitGroup
+	if namesThatFit(byName) < len(byName) {
+		preparing.Go(func() { b.prepareDirectory(&parent, byName) })
+	}
+	slices.SortFunc(files, func(x, y *unnamedFile) int { return cmp.Compare(x.draft.ino, y.draft.ino) })
+	inTransactions(b.byLeaf(files, (*unnamedFile).inodeKey), func(some []*unnamedFile) { b.writeInodes(&parent, some) })
+	preparing.Wait()
+	inTransactions(b.byLeaf(byName, (*unnamedFile).entryKey), b.writeNames)
 }
 
-// eachLeafOf calls do side by side with runs of files, which are in the order of their keys, that probably share a leaf.
-func (b *Builder) eachLeafOf(files []*unnamedFile, keyOf func(*unnamedFile) []byte, do func([]*unnamedFile)) {
+func (file *unnamedFile) inodeKey() []byte { return file.draft.ino.Key() }
+func (file *unnamedFile) entryKey() []byte { return file.key }
+
+// prepareDirectory is for names that take several transactions. Those would otherwise wait for each other at the
+// directory's inode, and for one split of its leaves after another. It costs only speed if it fails.
+func (b *Builder) prepareDirectory(dir *schema.Inode, byName []*unnamedFile) {
+	if !dir.Spares(b.f.now()+schema.BusyMargin, 0) {
+		_ = b.f.makeBusy(txn.WithoutRequest(b.ctx), dir.Ino, false)
+	}
+	if b.f.tight.Load() { // The reserve of metadata is for deletes.
+		return
+	}
+	_ = parallel.Each(b.byLeaf(byName, (*unnamedFile).entryKey), maxLeavesInFlight, func(files []*unnamedFile) error {
+		var cuts [][]byte
+		each := namesThatFit(files)
+		for at := each; at+each <= len(files); at += each {
+			cuts = append(cuts, files[at].key)
+		}
+		return b.f.db.Cut(b.ctx, cuts...)
+	})
+}
+
+// byLeaf divides files, which are in the order of their keys, into those that probably share a leaf.
+func (b *Builder) byLeaf(files []*unnamedFile, keyOf func(*unnamedFile) []byte) (leaves [][]*unnamedFile) {
 	keys := make([][]byte, len(files))
 	for i, file := range files {
 		keys[i] = keyOf(file)
 	}
-	var runs [][]*unnamedFile
 	for from, to := range b.f.db.Runs(keys) {
-		for rest := files[from:to]; len(rest) > 0; {
+		leaves = append(leaves, files[from:to])
+	}
+	return leaves
+}
+
+// inTransactions calls do side by side with the files of each leaf, as many at a time as one transaction may name.
+func inTransactions(leaves [][]*unnamedFile, do func([]*unnamedFile)) {
+	var runs [][]*unnamedFile
+	for _, rest := range leaves {
+		for len(rest) > 0 {
 			count := namesThatFit(rest)
 			runs, rest = append(runs, rest[:count]), rest[count:]
 		}
