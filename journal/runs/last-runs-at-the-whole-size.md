@@ -6,3 +6,8 @@
 
 **The questions.** [The last runs](the-tail-at-the-whole-size.md#what-stands-in-the-way) left two things untraced. A dead enclosure and a frozen front-end added 8 s to a save: what did the writers wait for?
 And through mounts, samples waited for seconds, where they took 0.3 s over NFS: where? Neither showed on one machine.
+
+## The mounts' pace
+
+**The question.** The trace showed that mounts copy the whole save into fresh memory in its first seconds, which takes the clients' cores, and that restores are bound by a window of 12 reads.
+What do pacing the writes, and a window of 48, gain where the clients' hosts withhold the CPU?
