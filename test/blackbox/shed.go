@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// starve puts a front-end on one core, beside a busy loop that gets about six times as much of it.
+// starve puts a front-end on one core, beside a busy loop that gets about fifteen times as much of it.
 func (r *run) starve(fe *node) (mend func()) {
 	var all, one unix.CPUSet
 	insist(unix.SchedGetaffinity(0, &all))
@@ -38,7 +38,7 @@ func (r *run) starve(fe *node) (mend func()) {
 	}
 	hog := exec.Command("taskset", "-c", fmt.Sprint(core), "sh", "-c", "while :; do :; done")
 	insist(hog.Start())
-	set(&one, 8)
+	set(&one, 12)
 	return r.fault("front-end starved of CPU", []*node{fe}, func() {
 		hog.Process.Kill()
 		hog.Wait()
@@ -150,7 +150,7 @@ func shedding(r *run) {
 			}
 		}()
 	}
-	var turn atomic.Int32
+	var turn, deals atomic.Int32
 	// balanced keeps a client at its front-end for as long as its connection lasts.
 	balanced := func(c *client, port string) *node {
 		for try := 0; c.conns[net.JoinHostPort(c.pinned.ip, port)] == nil && try < 5; try++ {
@@ -161,10 +161,22 @@ func shedding(r *run) {
 		}
 		return c.pinned
 	}
-	for i := range 20 {
-		c := r.client("rank").at(r.frontends[i%5]).failingOver(10*second, false)
+	// The manual's rules need fellows that are busy, and more than a few slow hosts. So all links are limited, and the ranks never pause.
+	limit := func(fe *node, rate string) {
+		system("tc -n router qdisc replace dev %s root tbf rate %s burst 32k latency 200ms", fe.netns, rate)
+	}
+	for _, fe := range r.frontends {
+		limit(fe, "120mbit")
+	}
+	for i := range 40 {
+		c := r.client("rank").at(r.frontends[i%5]).failingOver(25*second, false)
+		deal := int32(0)
 		l.spawn(c, 1, func(c *client) {
-			time.Sleep(4*second - r.now()%(4*second)) // all begin together
+			if now := deals.Load(); now != deal {
+				c.drop(c.pinned, nfsPort, false)
+				c.drop(c.pinned, s3Port, false)
+				deal = now
+			}
 			if i%2 == 0 {
 				balanced(c, nfsPort)
 				l.saveAhead(c, func() *node { return balanced(c, nfsPort) })
@@ -190,7 +202,8 @@ func shedding(r *run) {
 		if r.plant { // a fault is claimed that is not there
 			mend = func() {}
 		} else if round%2 == 0 {
-			mend = r.throttle("front-end", fe, "80mbit")
+			limit(fe, "32mbit")
+			mend = r.fault("front-end throttled", []*node{fe}, func() { limit(fe, "120mbit") })
 		} else {
 			mend = r.starve(fe)
 		}
@@ -219,6 +232,9 @@ func shedding(r *run) {
 		}
 		r.expect("P310", within(40*second, func() bool { return health[i].Load() == 200 }), "%s is well again, and its /healthz says %d", fe.name, health[i].Load())
 		r.awaitServing(other)
+		// A balancer moves nobody back, so the clients are dealt out afresh.
+		deals.Add(1)
+		time.Sleep(5 * second)
 		if r.plant && round == 1 {
 			mend()
 			break
