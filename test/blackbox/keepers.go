@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/md5"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -243,6 +244,16 @@ func keepers(r *run) {
 	r.fsck()
 }
 
+// describeIn gives the attributes and the bytes of a path in a snapshot of the bucket, and apart from those its mtime.
+func (c *client) describeIn(snapshot, p string) (string, time.Duration) {
+	e, err := c.walk(c.top, path.Join(".snapshot", snapshot, p))
+	if err != nil {
+		return err.Error(), 0
+	}
+	data, _ := c.readAll(e.handle)
+	return fmt.Sprintf("{mode %o, size %d, bytes %x}", e.mode, e.size, md5.Sum(data)), time.Duration(e.mtime>>32)*second + time.Duration(uint32(e.mtime))
+}
+
 // schedule has the front-ends copy a busy project while they fail. Each copy counts as a read of all registers, at one instant.
 func schedule(r *run) {
 	r.up(r.stormy())
@@ -280,8 +291,17 @@ func schedule(r *run) {
 			full, ok := c.diffOf("--full", "/"+bucket, previous, name)
 			if marked, also := c.diffOf("/"+bucket, unless(r.plant, previous, name), name); ok && also {
 				for _, d := range full {
-					c.expect("P332 P334", slices.Contains(marked, d), "only the diff with --full has %v", d, c.last)
+					if op := c.last; !slices.Contains(marked, d) {
+						was, then := c.describeIn(previous, d.Path)
+						is, now := c.describeIn(name, d.Path)
+						exception := ""
+						if was == is && now != then && (now-then).Abs() <= second {
+							exception = "X35"
+						}
+						c.expectDespite(exception, "P332 P334", false, "only the diff with --full has %v. It was %s, and is %s, with an mtime that is %v later", d, was, is, now-then, op)
+					}
 				}
+				c.expect("P332 P334", true, "")
 				c.tally("diffs")
 			}
 			c.command("snapshot", "delete", "/"+bucket, previous)
