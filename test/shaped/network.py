@@ -63,6 +63,10 @@ class Machine:
         batch([], "tc", classes(self.port, mb_per_s))
         batch(self.enter, "tc", classes("eth0", mb_per_s))
 
+    def drop_everything(self) -> None:
+        """Makes the machine vanish, with neither a reset nor an ICMP message to say so."""
+        batch(self.enter, "ip", ["route replace blackhole default"])
+
 
 def classes(device, mb_per_s):
     """Returns the commands that set a port's rate. Class 2 goes strictly before class 3."""

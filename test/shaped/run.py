@@ -24,6 +24,7 @@ from collections.abc import Callable
 import network
 import nodes
 
+FAULTS = ["throttled-server", "frozen-server", "killed-enclosure", "destroyed-enclosure", "frozen-frontend", "late-frontends"]
 FROZEN_SECONDS = 20
 THROTTLED_MB_PER_S = 2.5
 PARITY_STRIPS, WIDEST_STRIPE = 2, 24
@@ -59,8 +60,8 @@ def parse_options():
     option("--slow-client-link", type=float, default=0, help="MB/s of that, each way")
     option("--floating", type=int, default=0, help="floating addresses for each front-end; every client keeps to one")
     option("--ignore-mark", action="store_true", help="give the switch no priority class")
-    option("--fault", choices=["throttled-server", "frozen-server", "frozen-frontend", "late-frontends"],
-           help="strikes during the last checkpoint; with the last, every second front-end starts only then")
+    option("--fault", choices=FAULTS, action="append", default=[],
+           help="strikes during the last checkpoint, and may be repeated; with late-frontends, every second one starts only then")
     option("--fault-delay", type=float, default=0.3, help="seconds into that checkpoint")
     for role in "frontend", "enclosure", "load":
         option(f"--{role}-cores", help="as for taskset")
@@ -82,8 +83,8 @@ def parse_options():
         parser.error("--slow-clients goes with --slow-client-link, and must be less than --clients")
     if options.clients > 1 and options.protocol == "mount":
         parser.error("--clients does not go with mounts")
-    if options.fault and options.link:
-        parser.error("--fault does not go with --link")
+    if "throttled-server" in options.fault and options.link:
+        parser.error("--fault throttled-server does not go with --link")
     return options
 
 
@@ -134,7 +135,7 @@ def start_cluster(options, directory, cleanup):
     cluster.await_service()
     if options.floating:
         cluster.float_addresses(options.floating)
-    if options.fault == "late-frontends":
+    if "late-frontends" in options.fault:
         cluster.stop_frontends(late_frontends(options))
     for _ in range(options.mounts if options.protocol == "mount" else 0):
         cluster.add_mount(options.load_cores, ["--write-behind", *options.mount_flag])
@@ -157,18 +158,24 @@ def start_disturbing(options: argparse.Namespace, cluster: nodes.Cluster, enclos
 
 
 def strike(options, cluster, enclosures):
-    server = cluster.file["enclosures"][-1]["servers"][0]
-    if options.fault == "late-frontends":
+    victim = cluster.file["enclosures"][-1]
+    server = victim["servers"][0]
+    if "destroyed-enclosure" in options.fault:
+        enclosures[-1].drop_everything()
+    if {"destroyed-enclosure", "killed-enclosure"} & set(options.fault):
+        for process in victim, *victim["servers"]:
+            os.kill(process["pid"], signal.SIGKILL)
+    if "late-frontends" in options.fault:
         cluster.restart_frontends(late_frontends(options))
-    elif options.fault == "frozen-frontend":
+    if "frozen-server" in options.fault:
+        os.kill(server["pid"], signal.SIGSTOP)
+    if "throttled-server" in options.fault:
+        enclosures[-1].limit(THROTTLED_MB_PER_S, not options.ignore_mark, tcp_port=server["addr"].split(":")[1])
+    if "frozen-frontend" in options.fault:
         pid = cluster.file["frontends"][-1]["pid"]
         os.kill(pid, signal.SIGSTOP)
         time.sleep(FROZEN_SECONDS)
         os.kill(pid, signal.SIGCONT)
-    elif options.fault == "frozen-server":
-        os.kill(server["pid"], signal.SIGSTOP)
-    else:
-        enclosures[-1].limit(THROTTLED_MB_PER_S, not options.ignore_mark, tcp_port=server["addr"].split(":")[1])
 
 
 def choice_of_frontends(options: argparse.Namespace) -> list[str]:
