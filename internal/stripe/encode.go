@@ -20,6 +20,7 @@ func (s *Store) writeStripe(ctx context.Context, b *batch) error {
 	ops := make([]cluster.Op, b.band.used().count())
 	for shard, strip := range b.band.strips() {
 		ops[shard] = seg.strips[strip].write(m, seg.tier(), appending, b.band.rows.first, nil)
+		ops[shard].MayLandLate = seg.tier() == bulk
 	}
 	encode := b.lendTo
 	if seg.tier() == buffer {

@@ -26,6 +26,12 @@ import (
 // word, which may have rotted to anything or been rolled back. Here it is never
 // believed, only compared. But a drive that restarts may bring an old word back,
 // so what was seen in step 2 is good only for the incarnation of step 1.
+//
+// So the word, and not the epoch, keeps an owner's strip from doing harm. The epoch matters only to its
+// ack: whoever acks must know a map that is as late as the drive's. When the links are full, a second of strips
+// is on its way at any moment, and each new epoch would have all of those sent again. So they may land late.
+// The owner then fetches the map, and only compares the word again. If that succeeds in the same incarnation,
+// nobody else has written to the zone, and all is as if the strip had been sent again under that map.
 
 // A role is one of the two kinds of writer that a claim admits, one at a time.
 type role uint64
@@ -110,6 +116,7 @@ func (s *Store) seize(ctx context.Context, m *cluster.Map, id SegmentID, places 
 // has restarted or been avoided since m. It fails only when ctx or the session has ended.
 func (s *Store) do(ctx context.Context, m *cluster.Map, ops []cluster.Op) error {
 	s.session.Do(m, ops)
+	hasLanded := map[int]bool{}
 	for latest := m; ; {
 		var stale []int
 		for i := range ops {
@@ -135,6 +142,13 @@ func (s *Store) do(ctx context.Context, m *cluster.Map, ops []cluster.Op) error 
 		})
 		again := make([]cluster.Op, len(stale))
 		for j, i := range stale {
+			if ops[i].Err == fabric.ErrLandedLate {
+				hasLanded[i] = true
+			}
+			if hasLanded[i] {
+				again[j] = cluster.Op{Drive: ops[i].Drive, Op: fabric.Op{Verb: fabric.CAS, Compare: ops[i].Compare}}
+				continue
+			}
 			again[j] = ops[i]
 			if onEnd := ops[i].OnEnd; onEnd != nil {
 				again[j].OnEnd = func() {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"reflect"
 	"slices"
@@ -213,9 +214,21 @@ func (d *Drive) backing() fabric.Backing {
 }
 
 func (d *Drive) apply(op *fabric.Op) error {
-	if err := d.admit(op); err != nil {
+	switch err := d.admit(op); err {
+	case nil:
+		return d.perform(op)
+	case fabric.ErrLandedLate:
+		return cmp.Or(d.perform(op), err)
+	default:
 		return err
 	}
+}
+
+// wasApplied reports whether an outcome says so.
+func wasApplied(outcome error) bool { return outcome == nil || outcome == fabric.ErrLandedLate }
+
+// perform is given an Op that has been admitted.
+func (d *Drive) perform(op *fabric.Op) error {
 	if op.Space == fabric.Scratch {
 		d.useScratch(op)
 		return nil
@@ -273,7 +286,7 @@ func (d *Drive) read(s fabric.Space, offset int64, into []byte) {
 
 // tear applies some of the blocks of a Bulk write.
 func (d *Drive) tear(op *fabric.Op) {
-	if op.Space != fabric.Bulk || op.Verb == fabric.Read || d.full || d.admit(op) != nil || !d.matches(op) {
+	if op.Space != fabric.Bulk || op.Verb == fabric.Read || d.full || !wasApplied(d.admit(op)) || !d.matches(op) {
 		return
 	}
 	for _, p := range op.Patches {
@@ -315,6 +328,9 @@ func (d *Drive) admit(op *fabric.Op) error {
 		return nil
 	}
 	if op.Guard.Epoch < d.epoch {
+		if new(wire.RequestFor(op)).MayLandLate() && d.matches(op) {
+			return fabric.ErrLandedLate
+		}
 		return fabric.ErrStaleEpoch
 	}
 	d.epoch = op.Guard.Epoch
