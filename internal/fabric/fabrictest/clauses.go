@@ -35,6 +35,8 @@ var clauses = []struct {
 	{"NewGenerationFencesBulk", newGenerationFencesBulk},
 	{"NewEpochFencesBulk", func(s *subject) { newEpochFences(s, bulk) }},
 	{"NewEpochFencesFast", func(s *subject) { newEpochFences(s, fast) }},
+	{"AWriteLandsLate", aWriteLandsLate},
+	{"NewGenerationFencesLateWrites", newGenerationFencesLateWrites},
 	{"Restart", restart},
 	{"ScratchLastsUntilARestart", scratchLastsUntilARestart},
 	{"EmptiedDrive", emptiedDrive},
@@ -219,7 +221,7 @@ func fences(s *subject, space fabric.Space, refusal error, prepare func(*fabric.
 		writing.Go(func() {
 			for {
 				op := write(space, at(block+i*length, random(length)))
-				if prepare(op); Do(s.link, op) != nil {
+				if prepare(op); Do(s.link, op) != nil && !(op.MayLandLate && op.Err == fabric.ErrLandedLate) {
 					if op.Err != refusal {
 						s.Errorf("got %v, want %v", op.Err, refusal)
 					}
@@ -248,6 +250,53 @@ func newEpochFences(s *subject, space fabric.Space) {
 	fences(s, space, fabric.ErrStaleEpoch,
 		func(op *fabric.Op) { guarded(op, 1, incarnation) },
 		func() { s.expect(nil, guarded(read(fast, 0, 0), 2, incarnation)) })
+}
+
+func aWriteLandsLate(s *subject) {
+	incarnation, data := s.drive(0).Incarnation, random(block)
+	late := func(space fabric.Space, compared uint64, data []byte) *fabric.Op {
+		op := write(space, at(block, data))
+		op.Verb, op.Compare, op.MayLandLate = fabric.CAS, at(0, word(compared)), true
+		return op
+	}
+	s.expect(nil, guarded(late(bulk, 0, random(block)), 5, incarnation))
+	s.expect(fabric.ErrLandedLate, guarded(late(bulk, 0, data), 4, incarnation))
+
+	// Nothing else gets past its guard.
+	s.expect(fabric.ErrStaleEpoch, guarded(late(bulk, 1, random(block)), 4, incarnation))
+	s.expect(fabric.ErrIncarnation, guarded(late(bulk, 0, random(block)), 4, incarnation+1))
+	s.expect(fabric.ErrStaleEpoch, guarded(late(fast, 0, random(block)), 4, incarnation))
+	for _, change := range []func(*fabric.Op){
+		func(op *fabric.Op) { op.MayLandLate = false },
+		func(op *fabric.Op) { op.Verb = fabric.Write },
+		func(op *fabric.Op) { op.Compare = fabric.Patch{} },
+	} {
+		op := guarded(late(bulk, 0, random(block)), 4, incarnation)
+		change(op)
+		s.expect(fabric.ErrStaleEpoch, op)
+	}
+
+	s.rig.RestartEnclosure()
+	if epoch := s.drive(0).Epoch; epoch != 5 {
+		s.Fatalf("the epoch is %d, want 5", epoch)
+	}
+	s.expectBytes(bulk, block, data)
+	s.expectBytes(fast, block, make([]byte, block))
+}
+
+func newGenerationFencesLateWrites(s *subject) {
+	incarnation := s.drive(0).Incarnation
+	fences(s, bulk, fabric.ErrStaleEpoch,
+		func(op *fabric.Op) {
+			op.Verb, op.Compare, op.MayLandLate = fabric.CAS, at(0, word(0)), true
+			guarded(op, 1, incarnation)
+		},
+		func() {
+			for epoch := range uint64(4) {
+				s.expect(nil, guarded(read(fast, 0, 0), 2+epoch, incarnation))
+			}
+			s.expect(nil, write(fast, at(0, word(1))))
+		})
 }
 
 func restart(s *subject) {
