@@ -177,3 +177,37 @@ func (h *history) hurtDrives() (undo func()) {
 		}
 	}
 }
+
+// TestRandomFaultsWhileEpochsPass has many strips land late. It runs a quarter of the seeds.
+//
+// An epoch lasts only about four round trips, in which a page may fail to get a new copy. Its stripe
+// would then keep the epochs coming for ever. So they rest for a fifth of the time.
+func TestRandomFaultsWhileEpochsPass(t *testing.T) {
+	const flight = 20 * time.Millisecond
+	for seed := range uint64(*seeds / defaultSeeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			scenario(t, clustertest.Options{Seed: seed, Enclosures: 4 + int(seed%2)}, func(r *rig) {
+				renewer := r.join().session
+				r.upkeep.Go(func() {
+					for began := time.Now(); pace.Sleep(r.ctx, flight/2) == nil; {
+						isResting := time.Since(began)%(10*time.Second) >= 8*time.Second
+						for _, f := range r.all()[1:] {
+							f.host.Delay(flight, 0)
+							if !isResting && f.hasStripesInFlight() && renewer.Random()%8 == 0 {
+								_ = renewer.Renew(renewer.Map()) // A fault may prevent it.
+							}
+						}
+					}
+				})
+				h := &history{rig: r, random: rand.New(rand.NewPCG(seed, 1))}
+				h.run()
+			})
+		})
+	}
+}
+
+func (f *frontEnd) hasStripesInFlight() bool {
+	f.large.mu.Lock()
+	defer f.large.mu.Unlock()
+	return len(f.large.inFlight) > 0 && f.admitted() == nil
+}
