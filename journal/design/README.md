@@ -27,6 +27,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [read-cost](read-cost.md) | What a byte costs to read at 22+2: scattering, one sender, and why servers do not read drives |
 | [slow-drives](slow-drives.md) | Telling a slow drive from a busy one, and steering round it |
 | [hung-drives](hung-drives.md) | Going on without a hung drive or a dead enclosure within a second |
+| [late-strips](late-strips.md) | A new epoch no longer has every strip in flight sent again, which was most of what a lost enclosure cost a checkpoint |
 | [crawling-disks](crawling-disks.md) | Avoiding an enclosure whose syncs take seconds, without the judge's patience |
 | [a-still-map](a-still-map.md) | Why uneven load changed the map, and a judge that waits for 8 s |
 | [slow-enclosures](slow-enclosures.md) | Telling a slow enclosure from a busy one, and going round it at no cost in redundancy; starved front-ends |

@@ -57,5 +57,5 @@ On real processes, each one run on four busy cores:
 
 - Syncs of under 0.5 s are left to the judge.
 - The small trial gives no enclosure the place of one that is avoided already.
-- Of four enclosures, two that crawl are each other's excuse, and neither is avoided.
+- Of four enclosures, two that crawl are each other's excuse, and neither is avoided. With fewer than 24 there is a place for only one in any case. That is CRAWL1.
 - An idle disk may pass the trials for its return, and crawl again under load. Each relapse then costs those 3 s, at intervals that double.
