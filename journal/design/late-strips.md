@@ -9,8 +9,8 @@ A drive stores an owner's strip although its epoch is stale, and says that it wa
 [On 128 machines](../runs/the-tail-at-the-whole-size.md#in-turn-with-25d8cf4e-and-with-faults), a killed enclosure and a frozen front-end took the stall from 13.0 s to 21.0. Half of all writers were 3 s later, so the faults cost everybody something.
 
 Shaped links show the same. [A trace](late-strips.patch) of every slow Op, epoch and goroutine showed strips failing at sound enclosures, for seconds after the dead one had been voted silent.
-**The faults cause 10 to 14 epochs:** one for the silence, one for each front-end that has rebuilt a group, and one for the eviction. A drive refused every strip that had been sent under the epoch before,
-once it had crossed the link. Full links hold up to a second of strips. On the machines, twelve epochs in 2.3 s took the rate from 5.7 GB/s to 1.5.
+**The faults cause about ten epochs, and 14 on the machines:** one for the silence, one for each front-end that has rebuilt a group, and one for the eviction. A drive refused every strip that had been sent under the epoch before,
+once it had crossed the link. Full links hold up to a second of strips. On the machines, thirteen epochs in 2.3 s took the rate from 5.7 GB/s to 1.5.
 
 **Wrong guesses.** The copying of pages took no bandwidth that mattered, in these small clusters. Strips are not rebuilt for the first 30 s. Nobody waited for a claim, nor for a transaction or a lease of the frozen front-end.
 
