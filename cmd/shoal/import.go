@@ -40,8 +40,8 @@ SOURCE is a directory, or a URL.
 		Args: wantArgs(2, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			p := &o.Part
-			if !scansAs(part, "%d/%d", &p.Number, &p.Of) || p.Number < 1 || p.Number > p.Of {
-				return errors.New("give --part as NUMBER/COUNT, from 1/COUNT to COUNT/COUNT")
+			if !scansAs(part, "%d/%d", &p.Number, &p.Of) || p.Number < 1 || p.Number > p.Of || p.Of > importer.MaxParts {
+				return fmt.Errorf("give --part as NUMBER/COUNT, from 1/COUNT to COUNT/COUNT, with a COUNT of at most %d", importer.MaxParts)
 			}
 			source, err := openSource(args[0], owner)
 			if err != nil {

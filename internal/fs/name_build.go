@@ -6,8 +6,11 @@ import (
 	"errors"
 	"io"
 	"strings"
+	"sync/atomic"
 	"time"
 
+	"shoal/internal/bufpool"
+	"shoal/internal/fs/admit"
 	"shoal/internal/fs/schema"
 	"shoal/internal/pace"
 )
@@ -19,6 +22,10 @@ type Builder struct {
 	ctx context.Context
 	// Close must be called.
 	Close func()
+
+	batches fileBatches
+	// bytesInFlight are those of the regular files that are being made.
+	bytesInFlight atomic.Int64
 }
 
 // NewBuilder may be called in a tool's session.
@@ -26,7 +33,7 @@ func (f *FS) NewBuilder(ctx context.Context) (*Builder, error) {
 	if err := f.learnLimits(ctx); err != nil {
 		return nil, err
 	}
-	return &Builder{f, ctx, f.keepAccounts(ctx)}, nil
+	return &Builder{f: f, ctx: ctx, Close: f.keepAccounts(ctx), batches: fileBatches{next: map[Ino]*fileBatch{}}}, nil
 }
 
 // resendPause is the wait before a refused request is made again.
@@ -90,7 +97,9 @@ func (b *Builder) makeFile(name schema.NameIn, d *Description, content io.Reader
 	if isSparse {
 		size, content = 0, strings.NewReader("")
 	}
-	draft, err := b.f.Stage(b.ctx, content, size, nil)
+	b.bytesInFlight.Add(size)
+	defer b.bytesInFlight.Add(-size)
+	draft, err := b.stage(content, size)
 	if err != nil {
 		return 0, err
 	}
@@ -105,23 +114,60 @@ func (b *Builder) makeFile(name schema.NameIn, d *Description, content io.Reader
 		file.Tag = d.Tag
 	}
 	draft.with = append(file.SetBlob(d.Blob), draft.with...)
-	return draft.ino, Insist(b.ctx, func() error { return b.nameFile(name, d, draft, file) })
+	unnamed := &unnamedFile{name: name, d: d, draft: draft, content: file}
+	if !draft.written.Exists() && len(draft.with) <= maxBatchedRecords {
+		b.tryInBatch(unnamed)
+	}
+	if draft.named {
+		return draft.ino, unnamed.failure
+	}
+	return draft.ino, Insist(b.ctx, func() error { return b.nameFile(unnamed) })
 }
 
-func (b *Builder) nameFile(name schema.NameIn, d *Description, draft *Draft, file schema.Inode) error {
-	m := b.f.newMutation(b.f.begin(b.ctx, Caller{}), Caller{copiesNames: true})
+// manyBytes in flight fill stripes well enough for small files to skip the buffer.
+const manyBytes = 1 << 20
+
+// stage is Stage, but a short file takes no more memory than it has bytes, and shares a stripe with the others that are being made.
+func (b *Builder) stage(content io.Reader, size int64) (*Draft, error) {
+	if size >= admit.LongTransfer || size <= schema.MaxInline || b.bytesInFlight.Load() < manyBytes {
+		return b.f.Stage(b.ctx, content, size, nil)
+	}
+	buffer := bufpool.Borrow(int(size) + 1) // so that its end is seen
+	defer bufpool.Recycle(buffer)
+	n, _, err := readBlock(content, *buffer)
+	if err = cmp.Or(err, b.f.mayGrow()); err != nil {
+		return nil, err
+	}
+	draft := b.f.newDraft(DraftCharge{})
+	written, err := b.f.data.WriteAmongMany(b.ctx, uint64(draft.ino), (*buffer)[:n], int(b.bytesInFlight.Load()/2))
+	if err != nil {
+		draft.Discard()
+		return nil, translate(err)
+	}
+	draft.size = int64(n)
+	if n > 0 {
+		draft.carry(pendingData{schema.ExtentsOf(written.Pieces), &written})
+	}
+	return draft, nil
+}
+
+func (b *Builder) newMutation() *mutation {
+	return b.f.newMutation(b.f.begin(b.ctx, Caller{}), Caller{copiesNames: true})
+}
+
+func (b *Builder) nameFile(file *unnamedFile) error {
+	m := b.newMutation()
 	err := m.run(func() error {
-		s, err := m.openToAdd(name.Dir, name.Name)
+		s, err := m.openToAdd(file.name.Dir, file.name.Name)
 		if err != nil || s.Ino != 0 {
 			return cmp.Or(err, ErrExists)
 		}
-		n := b.f.newFile(m.c, file, d.Mode, s)
-		n.UID, n.GID, n.Atime, n.Mtime, n.Holes = d.UID, d.GID, d.Atime, d.Mtime, file.Holes
-		b.f.prepare(m.ctx, m.Tx, &draft.pendingInode, &n)
+		n := b.inodeIn(s.parent.Inode, file)
+		b.f.prepare(m.ctx, m.Tx, &file.draft.pendingInode, &n)
 		m.setName(s, schema.Entry{Link: n.Link()})
 		return nil
 	})
-	draft.named = m.isCommitted
+	file.draft.named = m.isCommitted
 	return err
 }
 

@@ -40,6 +40,18 @@ func (b *Builder) Find(name schema.NameIn) (*Found, error) {
 	return &Found{d, n.Ino, n}, err
 }
 
+// SeemsFree goes by hints, which is much cheaper than Find. Make refuses the name if they were wrong.
+func (b *Builder) SeemsFree(name schema.NameIn) (isFree bool) {
+	err := b.f.db.Run(b.ctx, func(tx *txn.Tx) error {
+		isFree = b.f.peekEntry(tx, name.Dir, name.Name).Ino == 0
+		return nil
+	})
+	return isFree && err == nil
+}
+
+// LaneOf says where a name comes in the order in which any directory of this cluster keeps its entries.
+func (b *Builder) LaneOf(name string) uint16 { return b.f.laneOfName(name) }
+
 // hasChanged does not go by the ctime, which moves when another name of the file is replaced. A write drops the tag.
 func (found *Found) hasChanged(tx *txn.Tx) bool {
 	was, now := &found.inode, schema.DecodeInode(found.Ino, tx.Get(found.Ino.Key()))

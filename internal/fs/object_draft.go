@@ -22,6 +22,10 @@ type Draft struct {
 	cloneDepth, parts int
 }
 
+func (f *FS) newDraft(charge DraftCharge) *Draft {
+	return &Draft{f: f, pendingInode: pendingInode{ino: f.newIno(Regular), account: f.openAccount(charge)}}
+}
+
 // content returns as much of its inode as a draft knows.
 func (d *Draft) content() schema.Inode {
 	n := schema.Inode{Attr: Attr{Ino: d.ino, Kind: Regular, Size: d.size}, Parts: d.parts}
@@ -56,7 +60,7 @@ func (f *FS) StageFor(ctx context.Context, charge DraftCharge, r io.Reader, size
 	if size < 0 {
 		size = MaxFileSize
 	}
-	d := &Draft{f: f, pendingInode: pendingInode{ino: f.newIno(Regular), account: f.openAccount(charge)}}
+	d := f.newDraft(charge)
 	p := &admit.Pass{Uploads: f.uploads, Writes: &f.writes.Gate, Left: size}
 	defer p.Close()
 	first, err := f.receive(ctx, r, size, p)

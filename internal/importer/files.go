@@ -60,7 +60,7 @@ func (r *run) importFile(names []fileName) {
 	var imported *entry
 	for attempt := 1; len(names) > 0; attempt++ {
 		// A name in a new directory is nearly always free.
-		if attempt > 1 || len(names) > 1 || !names[0].dir.isNew {
+		if attempt > 1 || len(names) > 1 || !(names[0].dir.isNew || r.seemsFree(&names[0])) {
 			names, current = r.survey(names, places, current)
 		}
 		var again []fileName
@@ -226,4 +226,9 @@ func (c countingReader) Read(into []byte) (int, error) {
 	n, err := c.Reader.Read(into)
 	c.progress.note(func(c *Counts) { c.Bytes += int64(n) })
 	return n, err
+}
+
+// seemsFree spares a short file its lookup. A wrong guess costs the reading of that file.
+func (r *run) seemsFree(n *fileName) bool {
+	return n.Size <= minWeight && r.builder.SeemsFree(n.final())
 }

@@ -85,7 +85,7 @@ type run struct {
 
 // Run imports a source to a clean, absolute path, whose parent must exist.
 func Run(ctx context.Context, files *fs.FS, source Source, to string, o Options) (Counts, error) {
-	o.Part, o.Progress = cmp.Or(o.Part, Part{1, 1}), cmp.Or(o.Progress, new(Progress))
+	o.Part, o.Progress = cmp.Or(o.Part, Part{Number: 1, Of: 1}), cmp.Or(o.Progress, new(Progress))
 	if !files.MayImport() {
 		return Counts{}, ErrNoFeature
 	}
@@ -106,6 +106,7 @@ func Run(ctx context.Context, files *fs.FS, source Source, to string, o Options)
 		return Counts{}, err
 	}
 	defer r.builder.Close()
+	o.Part.lanes = r.builder
 
 	err = source.walk(r.ctx, o.Part, func(e *entry) error {
 		if e.path == "" && e.refusal == nil {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"path"
 
 	"shoal/internal/fs"
+	"shoal/internal/lane"
 )
 
 // A Source is a tree to import.
@@ -53,11 +55,26 @@ func (r refusal) Unwrap() error { return r.error }
 
 func refuse(why string) error { return refusal{errors.New(why)} }
 
-// A Part is one of several importers' shares of a source. Number is from 1 to Of.
-type Part struct{ Number, Of int }
+// MaxParts is as many as can each have a share.
+const MaxParts = lane.Count
 
-// has goes by the path alone, so that importers agree whatever else they see of the source.
-func (p Part) has(path string) bool { return int(hashOf(path)%uint64(p.Of)) == p.Number-1 }
+// A Part is one of several importers' shares of a source. Number is from 1 to Of.
+type Part struct {
+	Number, Of int
+	lanes      *fs.Builder
+}
+
+// has goes by the path alone, so that importers agree whatever else they see of the source. A directory keeps its names in
+// the order of their lanes, and each part has a range of those, so importers seldom write the same leaf. The ranges
+// differ from one directory to the next, since each may have a file of the same name.
+func (p Part) has(whole string) bool {
+	if p.Of == 1 {
+		return true
+	}
+	dir, name := path.Split(whole)
+	place := (uint64(p.lanes.LaneOf(name)) + hashOf(dir)) % lane.Count
+	return int(place)*p.Of/lane.Count == p.Number-1
+}
 
 // hasHardLinks is true of one part, since only an importer that sees all the names of a file can link them.
 func (p Part) hasHardLinks() bool { return p.Number == 1 }

@@ -39,12 +39,17 @@ func backRefKey(r Ref) []byte {
 	return backRefPrefix(r.Segment).Word(uint64(r.Row)<<32 | uint64(r.Offset))
 }
 
+// follows reports whether r begins where an earlier piece of its stripe ends.
+func (r Ref) follows(earlier Ref) bool {
+	return r.SameStripe(earlier) && r.Offset == earlier.Offset+earlier.Length
+}
+
 // encodeBackRefs returns a record for the first of pieces, and those left over.
 func encodeBackRefs(pieces []Piece) (value []byte, rest []Piece) {
 	const maxHeader = 1 + 2*binary.MaxVarintLen32 + binary.MaxVarintLen16
 	var list codec.Writer
 	count := 0
-	for ; count < len(pieces) && pieces[count].Ref.SameStripe(pieces[0].Ref) && maxHeader+len(list)+maxBackRefSize <= txn.MaxValue; count++ {
+	for ; count < len(pieces) && (count == 0 || pieces[count].Ref.follows(pieces[count-1].Ref)) && maxHeader+len(list)+maxBackRefSize <= txn.MaxValue; count++ {
 		p := pieces[count]
 		list = list.Uint(p.File).Int(p.Offset).Uint(uint64(p.Ref.Length))
 	}

@@ -68,10 +68,13 @@ func (s *Store) WriteInBurst(ctx context.Context, file uint64, offset int64, dat
 	if len(data) < smallWrite || len(data) > MaxWrite {
 		return s.Write(ctx, file, offset, data)
 	}
+	return s.writeInBurst(ctx, s.large.newRequest(file, offset, data), enough)
+}
+
+func (s *Store) writeInBurst(ctx context.Context, r *request, enough int) (Written, error) {
 	s.beginTransfer()
 	defer s.endTransfer()
 	defer delay.Storing.Begin(1).End()
-	r := s.large.newRequest(file, offset, data)
 	r.gatherBytes = enough
 	r.isInBurst = true
 	s.large.submit(r)
