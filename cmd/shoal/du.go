@@ -74,6 +74,7 @@ func printTopShares(ctx context.Context, files *fs.FS, path string, by find.Grou
 	if err != nil {
 		return explainPath(path, err)
 	}
+	prepareHeap(searchHeadroom, searchHeadroom)
 	shares, total, err := find.Top(ctx, files, path, top, by, count, find.Limits{})
 	if err != nil {
 		return explainPath(path, err)

@@ -23,6 +23,9 @@ import (
 // kindLetters are those of find(1), by fs.Kind.
 const kindLetters = " fdbclsp"
 
+// searchHeadroom spares collections, since nearly all that a search reads is garbage at once.
+const searchHeadroom = 192 << 20
+
 type findFlags struct {
 	target
 	name, kind, larger string
@@ -47,6 +50,7 @@ in a snapshot, which gives the answer of one instant.`,
 			if err != nil {
 				return err
 			}
+			prepareHeap(searchHeadroom, searchHeadroom)
 			return o.withPath(cmd, observer, args[0], func(ctx context.Context, s *frontend.Stack, path string) error {
 				if cmd.Flags().Changed("older") {
 					q.ModifiedBefore = s.Session.Now().Add(-time.Duration(o.older))

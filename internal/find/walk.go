@@ -16,6 +16,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"shoal/internal/fs"
 	"shoal/internal/parallel"
 )
@@ -42,6 +44,8 @@ const (
 	// maxListings bounds the pages that are listed side by side, and maxReads the batches of inodes.
 	maxListings, maxReads = 64, 16
 	inodesPerRead         = 2048
+	// Small directories take a round trip for few names. While pages average under shortPage names, more are listed at once.
+	shortPage, maxShortListings = 128, 512
 )
 
 // A walk visits a file, or a directory and all below it.
@@ -56,6 +60,8 @@ type walk struct {
 
 	// unlisted is a stack, which keeps it short in a bushy tree.
 	unlisted []listing
+	// hasShortPages is as the last pages were.
+	hasShortPages bool
 }
 
 // A listing is the names of a directory whose cookies lie above after, and up to last.
@@ -93,34 +99,68 @@ func (w *walk) run(ctx context.Context, path string, top fs.Located) error {
 		if top.Kind == fs.Directory {
 			w.unlisted = []listing{wholeListing(top.Ino, path)}
 		}
+		return w.goInRounds(ctx)
+	})
+}
+
+// goInRounds lists each round while the one before it is visited.
+func (w *walk) goInRounds(ctx context.Context) error {
+	both, ctx := errgroup.WithContext(ctx)
+	rounds := make(chan []entry)
+	both.Go(func() (err error) {
+		defer close(rounds)
 		var found []entry
 		for len(w.unlisted) > 0 {
-			var err error
 			if found, err = w.listSome(ctx, found); err != nil {
 				return err
 			}
-			if len(found) >= w.limits.Round || len(w.unlisted) == 0 || !w.readsInodes {
-				if err := w.visitAll(ctx, found); err != nil {
-					return err
-				}
-				found = found[:0]
+			if len(found) < w.limits.Round && len(w.unlisted) > 0 && w.readsInodes {
+				continue
+			}
+			select {
+			case rounds <- found:
+				found = nil
+			case <-ctx.Done():
+				return context.Cause(ctx)
 			}
 		}
 		return nil
 	})
+	both.Go(func() error {
+		for found := range rounds {
+			if err := w.visitAll(ctx, found); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return both.Wait()
 }
 
 // A page is what one step of a listing has found, and what it has left to list.
 type page struct {
+	names  int
 	wanted []entry
 	left   []listing
 }
 
 // listSome adds the wanted entries of some pages to found.
 func (w *walk) listSome(ctx context.Context, found []entry) ([]entry, error) {
-	rest := max(0, len(w.unlisted)-2*maxListings)
-	pages, err := parallel.Map(w.unlisted[rest:], maxListings, func(l listing) (page, error) { return w.list(ctx, l) })
+	listings := maxListings
+	if w.hasShortPages {
+		listings = maxShortListings
+	}
+	rest := max(0, len(w.unlisted)-2*listings)
+	pages, err := parallel.Map(w.unlisted[rest:], listings, func(l listing) (page, error) { return w.list(ctx, l) })
 	w.unlisted = w.unlisted[:rest]
+	names, wanted := 0, 0
+	for _, p := range pages {
+		names, wanted = names+p.names, wanted+len(p.wanted)
+	}
+	w.hasShortPages = len(pages) >= maxListings && names < len(pages)*shortPage
+	if len(found)+wanted > cap(found) {
+		found = slices.Grow(found, len(found)+wanted) // append would copy it five times as often.
+	}
 	for _, p := range pages {
 		found, w.unlisted = append(found, p.wanted...), append(w.unlisted, p.left...)
 	}
@@ -135,6 +175,7 @@ func (w *walk) list(ctx context.Context, l listing) (p page, _ error) {
 	if err != nil {
 		return p, err
 	}
+	p.names = len(listed.Entries)
 	for _, e := range listed.Entries {
 		if e.Cookie > l.last {
 			return p, nil
