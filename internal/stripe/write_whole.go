@@ -17,8 +17,12 @@ import (
 //
 // journal/design/import.md has the figures.
 
-// At most one byte in minBytesPerPadding of such a stripe is padding.
-const minBytesPerPadding = 8
+const (
+	// At most one byte in minBytesPerPadding of such a stripe is padding.
+	minBytesPerPadding = 8
+	// At most one row in minRowsPerUnused is left at the end of a segment.
+	minRowsPerUnused = 16
+)
 
 // WriteAmongMany is WriteInBurst for all the bytes of a file, however few, while many more files are on their way.
 func (s *Store) WriteAmongMany(ctx context.Context, file uint64, data []byte, enough int) (Written, error) {
@@ -76,13 +80,16 @@ func pack(queue []part, dataStrips, maxRows, rowHeight int) packing {
 }
 
 // takePacked gives an empty batch a stripe in which each part lies on one strip, and reports whether it could.
+// If the rest of the segment is too low for the oldest sample, the batch stays empty, which ends the segment.
 func (a *appender) takePacked(b *batch, c columns) bool {
 	seg, rowHeight := b.seg, a.tier.payloadSize()
 	if a.isShortOfRoom {
 		return false
 	}
-	plan := pack(a.queue, c.dataStrips(), min(a.fullBatch(seg)/seg.rowBytes(), seg.rows-seg.next, a.tier.maxRows()), rowHeight)
-	if plan.rows == 0 {
+	rowsLeft, oldest := seg.rows-seg.next, a.queue[0]
+	plan := pack(a.queue, c.dataStrips(), min(a.fullBatch(seg)/seg.rowBytes(), rowsLeft, a.tier.maxRows()), rowHeight)
+	endsSegment := oldest.mayBePacked() && oldest.isSample() && oldest.length > rowsLeft*rowHeight && rowsLeft <= seg.rows/minRowsPerUnused
+	if plan.rows == 0 && !endsSegment {
 		return false
 	}
 	b.band = band{c, rowRange{seg.next, seg.next + plan.rows}}
