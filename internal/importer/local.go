@@ -18,6 +18,7 @@ import (
 	"shoal/internal/codec"
 	"shoal/internal/fs"
 	"shoal/internal/fs/schema"
+	"shoal/internal/lane"
 	"shoal/internal/parallel"
 )
 
@@ -48,6 +49,10 @@ func (t localTree) origin() string { return t.given }
 // A directory is read so many names at a time, of which so many are examined at once, since each may take a network's round trip.
 const namesInPage, maxExamining = 512, 16
 
+// A directory of over manyNames has more leaves than there are files in flight, so each name would take a swap. The rest of it is
+// therefore read namesByLane at a time, and imported in the order in which the cluster keeps them.
+const manyNames, namesByLane = 4096, 1 << 16
+
 func (t localTree) walk(_ context.Context, part Part, visit func(*entry) error) error {
 	return t.walkFrom(t.examine(unix.AT_FDCWD, t.top, ""), part, visit)
 }
@@ -65,29 +70,49 @@ func (t localTree) walkFrom(e *entry, part Part, visit func(*entry) error) error
 	if err := visit(e); err != nil {
 		return err
 	}
-	for {
-		page, err := dir.ReadDir(namesInPage)
+	for read := 0; ; {
+		names, err := readInOrder(dir, read >= manyNames, part)
 		if err == io.EOF {
 			return nil
 		}
 		if err != nil {
 			return visit(&entry{path: e.path, refusal: err})
 		}
-		for _, found := range t.examineAll(fd, e.path, page, part) {
-			if err := t.walkFrom(found, part, visit); err != nil {
-				return err
+		read += len(names)
+		for page := range slices.Chunk(names, namesInPage) {
+			for _, found := range t.examineAll(fd, e.path, page, part) {
+				if err := t.walkFrom(found, part, visit); err != nil {
+					return err
+				}
 			}
 		}
 	}
 }
 
+// readInOrder returns a directory's next names.
+func readInOrder(dir *os.File, isLarge bool, part Part) ([]os.DirEntry, error) {
+	count := namesInPage
+	if isLarge {
+		count = namesByLane
+	}
+	names, err := dir.ReadDir(count)
+	// Files that are made together are read together by a job that goes by their names.
+	slices.SortFunc(names, func(a, b os.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
+	if isLarge {
+		byLane := make([][]os.DirEntry, lane.Count)
+		for _, d := range names {
+			at := part.lanes.LaneOf(d.Name())
+			byLane[at] = append(byLane[at], d)
+		}
+		return slices.Concat(byLane...), err
+	}
+	// Importers that began at the same name would be in the same directory throughout, and lose swaps to each other.
+	first := len(names) * (part.Number - 1) / part.Of
+	return slices.Concat(names[first:], names[:first]), err
+}
+
 // examineAll returns the entries of a page that a part has to visit.
 func (t localTree) examineAll(dir int, dirPath string, page []os.DirEntry, part Part) []*entry {
-	// Files that are made together are read together by a job that goes by their names.
-	slices.SortFunc(page, func(a, b os.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
-	// Importers that began at the same name would be in the same directory throughout, and lose swaps to each other.
-	first := len(page) * (part.Number - 1) / part.Of
-	page = slices.Concat(page[first:], page[:first])
 	chunks := slices.Collect(slices.Chunk(page, 1+len(page)/maxExamining))
 	found, _ := parallel.Map(chunks, maxExamining, func(chunk []os.DirEntry) (entries []*entry, _ error) {
 		for _, d := range chunk {
