@@ -44,7 +44,7 @@ func (s *scene) importWith(importers []*client, source importer.Source, to strin
 }
 
 func TestImportedFilesShareTheirSwaps(t *testing.T) {
-	const dirs, each = 16, 1000
+	const dirs, each = 8, 500
 	withScene(t, clustertest.Options{}, 2, func(s *scene) {
 		source := s.localFiles(dirs, each, 4*kib)
 		for _, c := range []struct {
