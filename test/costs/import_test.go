@@ -51,7 +51,7 @@ func TestImportedFilesShareTheirSwaps(t *testing.T) {
 			what, to  string
 			importers int
 			maxOps    float64
-		}{{"one importer", "/one", 1, 2.5}, {"no change", "/one", 1, 1}, {"two importers", "/two", 2, 3}} {
+		}{{"one importer", "/one", 1, 2}, {"no change", "/one", 1, 1}, {"two importers", "/two", 2, 3}} {
 			trips, ops := s.importWith(s.frontends[:c.importers], source, c.to)
 			perFile := float64(ops) / (dirs * each)
 			if s.Logf("%s: %d trips, and %.2f Ops for a file", c.what, trips, perFile); perFile > c.maxOps {
@@ -75,7 +75,7 @@ func TestImportedSamplesAreReadFromFewDrives(t *testing.T) {
 			s.Must(err)
 			reads += c.meter.take().stripeReads
 		}
-		if s.Logf("%d samples take %d reads of drives", samples, reads); reads < samples || reads > samples*13/10 {
+		if s.Logf("%d samples take %d reads of drives", samples, reads); reads < samples || reads > samples*11/10 {
 			s.Error("nearly all must lie on one drive")
 		}
 	})
