@@ -32,6 +32,7 @@ CREATE1 and RIGHTS1 have no entry, and are told in [that of their design](../des
 | `stripe` | [LOG35](log35-no-strip-makes-way.md) | A full cluster may not finish its rebuild onto drives that are only just large enough. It is open | LOG35 |
 | `stripe` | [ROOM1](room1-full-hosts-never-clean.md) | Once the hosts are full, scattered deletes do not bring writing back | ROOM1 |
 | `stripe` | [ROOM2](room2-one-full-host-refuses-creates.md) | One full host of four made creates fail at random | ROOM2 |
+| `fs` | [DIFF2](diff2-mtime-runs-on.md) | A diff misses a file whose mtime has run on after its last write. It is open | DIFF2 |
 | `fs` | [DORY1](dory1-copy-onto-an-unrelated-link.md) | A copy of a busy source onto a link to another file was always refused | DORY1 |
 | `fs` | [FS15, SEC9](fs15-download-newer-than-its-etag.md) | A download could have newer bytes than its ETag | FS15 |
 | `fs` | [KNOWN1, AUDIT1](known1-grace-of-a-held-request.md) | A woken front-end overwrote whatever was sent within 350 ms after the request that it held | KNOWN1 |

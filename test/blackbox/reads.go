@@ -116,7 +116,7 @@ func restack(r *run) {
 	l.spawn(l.patient("loader"), 50, func(c *client) { l.reread(c, l.someKept(c, false)).Proves = "P322" })
 	copied := func() float64 { return k.sum(`"restack"`) + k.sum(`"clean"`) }
 	// A front-end fails as soon as it is seen to copy, until three have.
-	for failed, before := 0, 0.0; !r.plant && r.now() < 13*time.Minute && (k.sum(`"restack"`) == 0 || r.now() < 460*second); time.Sleep(200 * time.Millisecond) {
+	for failed, before := 0, 0.0; !r.plant && r.now() < 13*time.Minute && (k.sum(`"restack"`) == 0 || r.now() < 370*second+stormSeconds()); time.Sleep(200 * time.Millisecond) {
 		if now := copied(); now > before && r.now() > 4*time.Minute && failed < 3 {
 			failed++
 			lasting(r.between(second, 8*second), pick(r, []func(string, ...*node) func(){r.kill, r.freeze})("front-end", some(r, r.frontends, 2)...))

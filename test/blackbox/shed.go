@@ -240,6 +240,9 @@ func shedding(r *run) {
 			break
 		}
 	}
+	for _, fe := range r.frontends {
+		system("tc -n router qdisc del dev %s root", fe.netns)
+	}
 	r.empty(some(r, r.drives(), 2)...)
 	l.finish("P306 P308")
 	refusals := 0

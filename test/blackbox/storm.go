@@ -207,7 +207,7 @@ func (c *client) sdk(method, target string, body []byte, headers ...string) (r r
 		} else if !c.expect("P28 P35", c.now()-began < limit, "an SDK that kept trying got no answer", c.last) {
 			return r, errNoAnswer
 		}
-		c.patience = min(c.patience*5/4, 10*second)
+		c.patience = max(c.patience, min(c.patience*5/4, 10*second))
 		time.Sleep(time.Duration(min(attempt, 20)) * 20 * time.Millisecond)
 	}
 }
