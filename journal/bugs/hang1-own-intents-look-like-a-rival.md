@@ -34,6 +34,21 @@ Nothing looked at the refusing record again, so the answer could be true at no i
 To require the same value would be stricter, but could starve on a busy record. So, as with any watch, a record that stops refusing and begins again between the looks is not noticed.
 `AnEditsRefusalAndTheAbsencesHoldAtOneInstant` depends on the order of goroutines: of 200 cases, 78 failed before either change, 69 with `withdraw` alone, and none with both.
 
+**A review of that watch** found three holes, each with a test in `internal/txn/refusal_test.go` that failed every time:
+
+| Hole | Fix |
+|---|---|
+| Another refusal counted as the same one, so the first could still be true at no instant | The two errors must have the same words |
+| So did `Retry`, which is no refusal | The same |
+| The edit of a record that had been read was shown another value than the one read | Such a record gets no watch. Its value is confirmed anyway |
+
+**The first form of that fix hung an unlink,** for 36,000 attempts, in [a trial of an upgrade](../runs/upgrade-from-25d8cf4e.md). The tests of `txn` had passed.
+A directory's edit counts its calls, and gives way at the third. The watch made that call, and so got another error than `dirIsLeased`, in every attempt.
+Now the edit is asked again only if the record has changed.
+
+What is left: a refusal of an absent record is one more absence. With a second in another leaf, the transaction ends only once one of the two leaves rests for a round trip.
+Beside eight writers on those leaves that took one or two attempts.
+
 **Tests.** `AnEditsRefusalEndsATransactionThatFoundRecordsAbsentInTwoLeaves` in `internal/txn`, and `ALeasedDirectoryIsRenamedFromANameThatHasOftenChanged` in `internal/fs`.
 With the fix, the audit's `as built` case passed at that seed in its one run, with 143,749 operations checked. Its case with long leases was not run.
 With both changes, the simulation passed 10,000 seeds from 93,000,000.
