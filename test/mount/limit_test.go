@@ -2,42 +2,48 @@ package mount
 
 import (
 	"errors"
-	"flag"
 	"fmt"
 	"os"
+	"os/exec"
 	"testing"
 	"time"
 
+	"shoal/internal/local"
+	"shoal/internal/local/localtest"
 	"shoal/internal/mount/mounttest"
 )
 
-var lowLimits = flag.Bool("low-limits", false, "run the test that waits for very low limits of bandwidth")
-
-func TestALimitOfBandwidthFailsNoSave(t *testing.T) {
-	if !*lowLimits {
-		t.Skip("takes a quarter of an hour: give -low-limits")
-	}
-	t.Run("256KiB", func(t *testing.T) { saveUnderALimit(t, "256KiB", 6<<20) })
-	t.Run("128KiB", func(t *testing.T) { saveUnderALimit(t, "128KiB", 4<<20) })
+// BenchmarkSavesUnderALowLimit takes a quarter of an hour, and fails if any save does. Each waits for longer than
+// a connection may stay in doubt. CI has TestAClientThatDatesItsCallsKeepsAConnectionThatStaysInDoubt, in package rpc.
+func BenchmarkSavesUnderALowLimit(b *testing.B) {
+	b.Run("256KiB", func(b *testing.B) { saveUnderALimit(b, "256KiB", 6<<20) })
+	b.Run("128KiB", func(b *testing.B) { saveUnderALimit(b, "128KiB", 4<<20) })
 }
 
-func saveUnderALimit(t *testing.T, bandwidth string, size int) {
+func saveUnderALimit(b *testing.B, bandwidth string, size int) {
 	const savers = 16
-	s, _ := newLoneDistantScene(t)
-	s.enterProject("--bandwidth", bandwidth)
-	time.Sleep(6 * time.Second) // for the front-end to learn of the limit
-	ends := make(chan error, savers)
-	for i := range savers {
-		go func() { ends <- os.WriteFile(fmt.Sprint(s.there, "/", i), randomBytes(size), 0o644) }()
+	mounttest.Require(b)
+	binary := localtest.Binary(b)
+	cluster := localtest.Start(b, local.Options{Binary: binary, Shape: local.Shape{Frontends: 1}})
+	dir := mounttest.Start(b, binary, "nfs://"+cluster.File.Frontends[0].NFS+"/").Dir
+	limit := func(bandwidth string) {
+		if output, err := exec.Command(binary, "project", "add", "/project", "--bandwidth", bandwidth, "--cluster", cluster.Path).CombinedOutput(); err != nil {
+			b.Fatalf("%v: %s", err, output)
+		}
 	}
-	for i := range savers {
-		if err := <-ends; err != nil {
-			t.Errorf("a save has failed: %v", err)
-			s.operate("project", "add", s.path, "--bandwidth", "1GiB")
-			for range savers - i - 1 {
-				<-ends
+	limit(bandwidth)
+	time.Sleep(6 * time.Second) // for the front-end to learn of the limit
+	b.SetBytes(int64(savers * size))
+	for b.Loop() {
+		ends := make(chan error, savers)
+		for i := range savers {
+			go func() { ends <- os.WriteFile(fmt.Sprint(dir, "/project/", i), randomBytes(size), 0o644) }()
+		}
+		for range savers {
+			if err := <-ends; err != nil {
+				b.Errorf("a save has failed: %v", err)
+				limit("1GiB")
 			}
-			return
 		}
 	}
 }

@@ -38,13 +38,14 @@ func TestRestackingAgainstAModel(t *testing.T) {
 					f.Must(u.put("/p/"+name, f.live[name]))
 				}
 				f.steps(f.random.IntN(40))
-				for breaks := 1; !f.restacksAfterABreak(); breaks++ { // The first may only close the open segments.
-					if breaks == 2 {
-						f.Skip("the cleaner has come first")
+				// The first break may only close the open segments. If the cleaner comes first, there is no copier to stop.
+				for range 2 {
+					if f.restacksAfterABreak() {
+						hasRestacked = true
+						f.interruptCopier()
+						break
 					}
 				}
-				hasRestacked = true
-				f.interruptCopier()
 				f.steps(100)
 
 				for breaks, quiet := 0, 0; quiet < 2; breaks++ {

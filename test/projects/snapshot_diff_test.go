@@ -27,14 +27,15 @@ import (
 // TestDiffsAgreeWithReadingEverything makes snapshots amid clients whose front-ends are paused and killed, and deletes some.
 // For a third of the seeds the feature is enabled halfway.
 func TestDiffsAgreeWithReadingEverything(t *testing.T) {
-	for seed := range *seeds {
+	count := min(*seeds, 3) // Each takes seconds.
+	if !testtier.Quick() {
+		count = max(count, *seeds/2)
+	}
+	for seed := range count {
 		if !testtier.Plays(int(seed)) {
 			continue
 		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if seed >= 3 && (testtier.Quick() || seed >= *seeds/2) { // Each takes seconds.
-				t.Skip()
-			}
 			t.Parallel()
 			o := clustertest.Options{Seed: seed, Enclosures: 3}
 			if seed%3 == 2 {
