@@ -22,10 +22,12 @@ import (
 // mounts hide every failure, so a call that returns an error ends the test.
 func (r *Rig) Mount(n int) {
 	for i := range n {
-		m := r.PrivateMount(i % len(r.File.Frontends))
-		r.mounts = append(r.mounts, filepath.Join(m.Dir, Bucket))
+		r.UseMount(r.PrivateMount(i % len(r.File.Frontends)))
 	}
 }
+
+// UseMount gives the workloads a mount of the export, before they start.
+func (r *Rig) UseMount(m mounttest.Mount) { r.mounts = append(r.mounts, filepath.Join(m.Dir, Bucket)) }
 
 // PrivateMount mounts the export through a front-end. The workloads do not use it. Flags override the rig's own.
 func (r *Rig) PrivateMount(frontend int, flags ...string) mounttest.Mount {
