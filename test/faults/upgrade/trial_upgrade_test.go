@@ -84,7 +84,7 @@ func startTrial(t *testing.T) *trial {
 	}
 	x.mustRun(x.old, "snapshot", "create", "/"+rig.Bucket, "before")
 	x.clones["/"+rig.Bucket+"/.snapshot/before"] = x.read("/" + rig.Bucket + "/.snapshot/before")
-	x.client.Must("fill the quota", x.putInTight("first", 900<<10))
+	x.client.Must("fill the quota", x.putInTight("first", 1<<20))
 	x.builds, x.mounts = append(x.builds, x.current), append(x.mounts, o.mountAs(x.current).Dir)
 	return x
 }
@@ -259,8 +259,8 @@ func (x *trial) loseTwoDrives() {
 		x.completeUpload()
 	}
 	x.expectEverything()
-	if err := x.putInTight("second", 900<<10); err == nil {
-		x.t.Error("a quota that the old build set does not hold")
+	if err := x.putInTight("second", 100); !strings.Contains(strings.ToLower(fmt.Sprint(err)), "quota") {
+		x.t.Errorf("a PUT beyond a quota that the old build has set and filled: %v", err)
 	}
 	x.AwaitRepair()
 	x.Finish()
