@@ -32,6 +32,7 @@ func (f *File) enqueue(b *block, how nfsclient.Stability) {
 	b.how = how
 	b.isEarly = false
 	b.isWaiting = true
+	f.setCounted(f.isCounted || b.isWhole())
 	f.sendWaiting()
 	if b.isWaiting && !b.isWhole() {
 		b.how = nfsclient.FileSync // Whatever continues it will wait for that.
@@ -152,9 +153,7 @@ func (f *File) startSending(b *block, only *pool.Link) {
 		f.sending--
 		b.sentOn = nil
 		f.isStreaming = err == nil && result.Committed == nfsclient.Unstable
-		if f.isLate {
-			f.noteProgress()
-		}
+		f.noteProgress()
 		f.isLate = err == nil && link.WritePace() != pool.Prompt
 		switch {
 		case errors.Is(err, pool.ErrOverdue):

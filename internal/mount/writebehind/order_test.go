@@ -181,11 +181,11 @@ func TestAWriterIsHeldBackWhileItsBlocksOnlyQueue(t *testing.T) {
 	frontend.Delay(600 * time.Millisecond)
 	s.write(0, 2*memory.MaxBuffer)
 	pooltest.Await(t, "the second block follows a late answer", func() bool { return len(cluster.Writes()) >= 2 })
-	for range maxUnsent + 2 {
+	for range maxQueued + 2 {
 		s.write(len(s.model), memory.MaxBuffer)
 	}
 	if sent := len(cluster.Writes()); sent < 3 {
-		t.Errorf("the writer has got %d blocks ahead", maxUnsent+4-sent)
+		t.Errorf("the writer has got %d blocks ahead", maxQueued+4-sent)
 	}
 	frontend.Delay(0)
 	s.flushAndFindNoHole()

@@ -1,0 +1,55 @@
+package writebehind
+
+import "sync/atomic"
+
+// A writer is held back while its blocks only queue. Otherwise a checkpoint would be copied into fresh
+// memory all at once, and the machine would have no processor time for its readers meanwhile.
+//
+// To wait for a late answer is not enough where many files are written: their memory is full before the first comes.
+// See journal/design/samples-beside-a-save.md.
+
+const (
+	// maxQueued bounds the blocks of a stream that wait to be sent while the cluster is late.
+	maxQueued = 8
+	// maxQueuedInCrowd bounds them at all times, once a mount has crowdSize streams. Those fill each other's pauses.
+	maxQueuedInCrowd = 2
+	crowdSize        = 4
+)
+
+// Streams counts the files of one mount that are being written in whole blocks. Its zero value is ready, and safe for concurrent use.
+type Streams struct{ count atomic.Int32 }
+
+// setCounted says whether the file is among the mount's streams.
+func (f *File) setCounted(isCounted bool) {
+	switch {
+	case isCounted == f.isCounted:
+	case isCounted:
+		f.Streams.count.Add(1)
+	default:
+		f.Streams.count.Add(-1)
+	}
+	f.isCounted = isCounted
+}
+
+// isFarAhead is true only while an answer is owed, so its caller will be woken.
+func (f *File) isFarAhead(in input) bool {
+	switch {
+	case in.kind != plain || (f.sending == 0 && !f.committing):
+		return false
+	case f.Streams.count.Load() >= crowdSize:
+		return f.queuedBelow(in.offset) >= maxQueuedInCrowd
+	}
+	return f.isLate && f.queuedBelow(in.offset) >= maxQueued
+}
+
+// queuedBelow counts the whole blocks that wait in a row up to an offset. It returns 0 if they lie beyond a gap:
+// threads that share a file write out of order, and one that was held back would keep out the one that can fill it.
+func (f *File) queuedBelow(offset int64) (count int) {
+	for b := blockEndingAt(f.blocks, offset); b != nil && b.isWhole(); b = blockEndingAt(f.blocks, b.offset) {
+		if !b.isWaiting {
+			return count
+		}
+		count++
+	}
+	return 0
+}
