@@ -128,7 +128,6 @@ func (d *Device) work() {
 		}
 		d.NoteRequest()
 		r.serve()
-		d.pollIfLone(r)
 		if d.idle.Load() >= maxIdleWorkers {
 			return
 		}
@@ -140,6 +139,9 @@ func (d *Device) work() {
 func (d *Device) receive(r *request) error {
 	// The kernel copies a WRITE's bytes as it is read. So streams that took turns would all share one core.
 	if r.wasLarge && r.tryToRead(0) {
+		return r.readError
+	}
+	if d.pollIfLone(r) {
 		return r.readError
 	}
 	if err := d.raw.Read(r.read); err != nil {

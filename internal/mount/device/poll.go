@@ -8,7 +8,8 @@ import (
 )
 
 // A lone program sends its next request as soon as it has woken, and that would then wait for this thread to wake.
-// So a worker that has answered the only request stays awake for a moment. See journal/design/cost-of-a-request.md.
+// So a worker that has answered the only request stays awake for a moment, and reads the next itself. If it only
+// looked, the worker whose turn it is in Go's poller would get the request, and on another thread. See journal/design/cost-of-a-request.md.
 
 const (
 	// shortPoll is longer than a program takes to wake, and longPoll about as long as the copy of a MiB takes.
@@ -24,43 +25,42 @@ type poller struct {
 }
 
 // pollIfUseful calls look until that finds a request, or the time is up.
-func (p *poller) pollIfUseful(limit time.Duration, look func() bool) {
+func (p *poller) pollIfUseful(limit time.Duration, look func() bool) (isFound bool) {
 	if !p.mu.TryLock() {
-		return
+		return false
 	}
 	defer p.mu.Unlock()
 	if p.toSkip > 0 {
 		p.toSkip--
-		return
+		return false
 	}
 	for began := time.Now(); time.Since(began) < limit; {
 		if look() {
 			p.misses = 0
-			return
+			return true
 		}
 	}
 	p.toSkip = p.misses
 	p.misses = min(p.misses+1, maxSkippedPolls)
+	return false
 }
 
-// pollIfLone is given a request that has been served.
-func (d *Device) pollIfLone(r *request) {
-	d.mu.Lock()
-	isLone := len(d.running) == 0
-	d.mu.Unlock()
-	switch {
-	case !isLone:
-	case int(r.answerHeader.Length) > d.MaxWrite/2:
-		d.poller.pollIfUseful(longPoll, func() bool {
-			unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // The reader may be waiting for this very core.
-			return d.hasRequest()
-		})
-	default:
-		d.poller.pollIfUseful(shortPoll, d.hasRequest)
+// pollIfLone reports whether the worker has read its next request, or has failed to.
+func (d *Device) pollIfLone(r *request) (isDone bool) {
+	if hasAnswered := r.answerHeader.Length > 0; !hasAnswered || !d.isIdle() {
+		return false
 	}
+	if int(r.answerHeader.Length) <= d.MaxWrite/2 {
+		return d.poller.pollIfUseful(shortPoll, func() bool { return r.tryToRead(0) })
+	}
+	return d.poller.pollIfUseful(longPoll, func() bool {
+		unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // The reader may be waiting for this very core.
+		return r.tryToRead(0)
+	})
 }
 
-func (d *Device) hasRequest() bool {
-	ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(d.descriptor), Events: unix.POLLIN}}, 0)
-	return ready > 0
+func (d *Device) isIdle() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.running) == 0
 }
