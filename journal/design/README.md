@@ -138,6 +138,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [one-question-for-a-path](one-question-for-a-path.md) | How a mount asks once for a whole path, with no clock and no old answer |
 | [creates-outside-the-lock](creates-outside-the-lock.md) | How a mount's threads change one directory side by side |
 | [cost-of-a-request](cost-of-a-request.md) | Where a mount's CPU went, and why it has a loop of its own and few processors |
+| [samples-beside-a-save](samples-beside-a-save.md) | Why a mount's samples waited for seconds during a save, and how far its writers may run ahead |
 | [cliffs-of-the-mount](cliffs-of-the-mount.md) | Work whose cost on a mount grew with something that should not matter |
 | [small-files-on-the-mount](small-files-on-the-mount.md) | The fewest calls that keep a mount current, and choosing a front-end by lane |
 | [mount](mount.md) | A native client: what it keeps, and when a change may go to another front-end |

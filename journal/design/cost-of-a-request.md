@@ -90,6 +90,23 @@ Median µs of 400 calls by Python, four directories deep, with the mounts taking
 
 The last two columns are of 100 calls, at another time. That poll replaces the one for [a stream's reads](mount-transfers.md#lending-read-ahead-to-the-kernel).
 
+## The poll reads the request itself
+
+One thread that read 4 KiB at a time was [24% slower than on 25d8cf4e](../runs/in-turn-on-32-cores.md). The polling worker only looked for a request, and then queued behind the one that was waiting in Go's poller. With several processors, that one is on another thread.
+
+These are medians of nine runs on 32 quiet cores, with their ranges, in MB/s. The last four rows took turns against one cluster.
+
+| 4 KiB at a time | Reading 2 MiB | ...8 MiB | Writing 8 MiB |
+|---|---|---|---|
+| 25d8cf4e | 38 (29-44) | 51 (28-56) | 51 (30-61) |
+| Before | 28 (24-32) | 35 (30-42) | 39 (33-44) |
+| With no poll | 33 (25-57) | 31 (27-36) | 36 (29-57) |
+| **The worker reads the request** | 34 (31-40) | 40 (36-44) | 49 (42-56) |
+| ...and the mount has one processor | 41 (31-50) | 50 (42-54) | 61 (48-74) |
+
+So it gains a seventh to a quarter, and **reads are still a tenth to a fifth slower than 25d8cf4e's.** One processor would close that gap. The mount takes more after large transfers, and probably also because its poll counts as work.
+To tell one busy thread from several would need another rule, which must not cost a stream its read-ahead. It was not built. The rate of `stat` did not change beyond the noise.
+
 ## Large transfers beside programs that compute
 
 `scripts/mount-speed.py`, with write-behind, before this change and after it, in turns on 32 cores. MB/s; the host was noisy.
@@ -108,7 +125,7 @@ During large transfers it now grows from a quarter. What that gains was not meas
 ## Where a sample waits
 
 Not in the kernel's background queue: its requests never enter that. Nor behind the mount's own writes, which have other connections. Where links are the limit it is as quick as an NFS call, and it falls behind as cores grow short. So I take it to wait for a core, at each of its twelve requests,
-and the benchmark's readers then fall behind their schedule. Single samples were not traced. 25d8cf4e's were probably quicker because its writers slept on their directory's lock, and left the cores idle.
+and the benchmark's readers then fall behind their schedule. [A later trace](samples-beside-a-save.md) found what took the cores. 25d8cf4e's were probably quicker because its writers slept on their directory's lock, and left the cores idle.
 
 Eight front-ends behind shaped links, four mounts and 64 writers of 600 MiB in all. Each figure is one run, on a busy machine.
 
