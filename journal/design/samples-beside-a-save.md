@@ -33,7 +33,7 @@ Writers were meant to be held back once an answer was late. That never took effe
 | | |
 |---|---|
 | Samples queue behind writes on a connection | Their calls took about 50 ms each, and writes 280 |
-| Small files wait for write-behind's memory | None did |
+| Small files wait for write-behind's memory | None for as long as 20 ms |
 | Creates wait for the directory's lock | A small file's time is that of its three calls |
 | New connections | There were 14,450, which added 4 ms to the mean sample |
 | Sharing a DIRS makes threads wait for the one before | It added 3 ms |
