@@ -1,6 +1,11 @@
 package writebehind
 
-import "sync/atomic"
+import (
+	"slices"
+	"sync/atomic"
+
+	"shoal/internal/mount/memory"
+)
 
 // A writer is held back while its blocks only queue. Otherwise a checkpoint would be copied into fresh
 // memory all at once, and the machine would have no processor time for its readers meanwhile.
@@ -37,19 +42,26 @@ func (f *File) isFarAhead(in input) bool {
 	case in.kind != plain || (f.sending == 0 && !f.committing):
 		return false
 	case f.Streams.count.Load() >= crowdSize:
-		return f.queuedBelow(in.offset) >= maxQueuedInCrowd
+		return f.hasQueued(maxQueuedInCrowd)
 	}
-	return f.isLate && f.queuedBelow(in.offset) >= maxQueued
+	return f.isLate && f.hasQueued(maxQueued)
 }
 
-// queuedBelow counts the whole blocks that wait in a row up to an offset. It returns 0 if they lie beyond a gap:
+// hasQueued reports whether so many whole blocks wait in a row behind those that have been sent. Any beyond a gap do not count:
 // threads that share a file write out of order, and one that was held back would keep out the one that can fill it.
-func (f *File) queuedBelow(offset int64) (count int) {
-	for b := blockEndingAt(f.blocks, offset); b != nil && b.isWhole(); b = blockEndingAt(f.blocks, b.offset) {
-		if !b.isWaiting {
-			return count
+func (f *File) hasQueued(count int) bool {
+	var end int64
+	for _, b := range f.blocks {
+		if !b.isWaiting && !b.isFilling {
+			end = max(end, b.end())
 		}
-		count++
 	}
-	return 0
+	isNext := func(b *block) bool { return b.offset == end && b.isWaiting && b.isWhole() }
+	for range count {
+		if !slices.ContainsFunc(f.blocks, isNext) {
+			return false
+		}
+		end += memory.MaxBuffer
+	}
+	return true
 }

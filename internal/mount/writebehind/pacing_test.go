@@ -61,8 +61,8 @@ func TestBlocksBeyondAGapHoldBackNoWriter(t *testing.T) {
 			t.Fatalf("block %d is held back", number)
 		}
 	}
-	if !s.isHeldBack(5) {
-		t.Error("the gap is filled, but the writer still runs ahead")
+	if !s.isHeldBack(5) || !s.isHeldBack(6) {
+		t.Error("the gap is filled, but a writer still runs ahead")
 	}
 }
 
