@@ -139,6 +139,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [creates-outside-the-lock](creates-outside-the-lock.md) | How a mount's threads change one directory side by side |
 | [cost-of-a-request](cost-of-a-request.md) | Where a mount's CPU went, and why it has a loop of its own and few processors |
 | [samples-beside-a-save](samples-beside-a-save.md) | Why a mount's samples waited for seconds during a save, and how far its writers may run ahead |
+| [a-mounts-own-queue](a-mounts-own-queue.md) | Why a wider window made restores collapse, and when a silent front-end gets longer |
 | [cliffs-of-the-mount](cliffs-of-the-mount.md) | Work whose cost on a mount grew with something that should not matter |
 | [small-files-on-the-mount](small-files-on-the-mount.md) | The fewest calls that keep a mount current, and choosing a front-end by lane |
 | [mount](mount.md) | A native client: what it keeps, and when a change may go to another front-end |

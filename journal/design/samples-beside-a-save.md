@@ -54,8 +54,10 @@ These are from 8 enclosures behind links of 24 MB/s, with four mounts and the lo
 | ...and rests for as long after each | 287 | |
 | Two unsent blocks for every file | 185 | |
 | ...with that thread too | 147 | |
-| **Two, once a mount has four streams** | 203 | 496, 492, 565 |
-| One, and a COMMIT after 1 s in place of 2 | | 573 |
+| Two, once a mount has four streams, counted below each write | 203 | 496, 492, 565 |
+| ...one, and a COMMIT after 1 s in place of 2 | | 573 |
+| **Two, counted behind the last block that was sent** | | 496, 463 |
+| ...with `--memory 128MiB` | | 358, 338 |
 
 The first run met memory that the host had yet to supply, at 20 ms for a MiB. The later ones did not, and that could not be arranged again. The stall was 8.3 to 8.9 s in all of them.
 
@@ -64,8 +66,24 @@ A lone stream keeps its run-ahead, which covers the pauses of its front-end. In 
 
 Only blocks that wait in a row behind one that was sent are counted. A thread that is held back keeps the kernel's lock of its file, and so would keep out the thread that could fill a gap.
 
+## At the whole size
+
+**The first form gained little there, and the samples' p99 nothing.** It ran on another 128 machines, in one job before the job without it. Each had two rounds, and fresh mounts.
+
+| First round; second | Without | With |
+|---|---|---|
+| Copying into write-behind, s | 910; 81 | 747; 24 |
+| Samples' waits for a reader, in all, s | 63,000; 175,000 | 45,000; 3,000 |
+| Samples' p99, s; 0.3 over NFS | The job passed its deadline before it printed that | 4.8; 1.4 |
+| Stall, s; 11.2 over NFS | 36.7; 33.6 | 20.2; 17.0 |
+
+The stalls and the waits say little. In the job without it, one client machine was far more starved than in the other, and the other 23 had saved their shards within 14 s of the first round's start.
+
+On a starved machine the files still ran about seven blocks ahead. A write that came out of order was not held back, which the second form mends. That form has not run on many machines.
+
 ## What stands in the way
 
+- **Fresh memory.** A block is kept until its COMMIT, which may take 3 s, so each of ten files in a mount still needs about ten. A smaller `--memory` bounds that. A machine with one mount touches an eighth of what these did, and only in its first save.
 - **A client machine that is short of CPU.** The last writers were on three whose hosts withheld 40 to 55%. A sample takes twelve of the kernel's requests. There that cost about 3 ms in the mount and 1.5 in the benchmark, trace included, or three quarters of a core of the two that were left.
   The profile is flat: answers 13%, Go's poller 14%, calls 11%, looks at the caller 6%. Only [a cache in the kernel](one-question-for-a-path.md) removes requests, so a corpus is best mounted with `ro` and `cache`.
 - **A small file takes three calls,** where NFS takes two. The third confirms its path, and took 35 ms of 205. On those slow machines each call took 60 to 130 ms, and eight files in series 2 to 3 s.
