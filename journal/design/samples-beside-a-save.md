@@ -79,7 +79,7 @@ Only blocks that wait in a row behind one that was sent are counted. A thread th
 
 The stalls and the waits say little. In the job without it, one client machine was far more starved than in the other, and the other 23 had saved their shards within 14 s of the first round's start.
 
-On a starved machine the files still ran about seven blocks ahead. A write that came out of order was not held back, which the second form mends. That form has not run on many machines.
+On a starved machine the files still ran about seven blocks ahead. The likely cause is that a write which came out of order was not held back, as it now is. That form has not run on many machines.
 
 ## What stands in the way
 
