@@ -93,6 +93,9 @@ func (b *Builder) makeFile(name schema.NameIn, d *Description, content io.Reader
 	if err := cmp.Or(checkName(name.Name), Label{d.Tag, d.Blob}.check()); err != nil {
 		return 0, err
 	}
+	if d.Size > MaxFileSize {
+		return 0, ErrTooLarge
+	}
 	size, isSparse := d.Size, content == nil
 	if isSparse {
 		size, content = 0, strings.NewReader("")

@@ -193,6 +193,6 @@ func takeAttrs(d *fs.Description, header http.Header) {
 	if since1970, err := time.ParseDuration(field("Mtime") + "s"); err == nil {
 		d.Mtime = fs.Time(since1970)
 	} else if t, err := time.Parse(time.RFC3339Nano, field("Mtime")); err == nil {
-		d.Mtime = fs.Time(t.UnixNano())
+		d.Mtime = nearestTime(t.Unix(), int64(t.Nanosecond()))
 	}
 }

@@ -49,7 +49,11 @@ func (r *run) enter(parent *directory, name string, e *entry) {
 	parent.holds.Add(1)
 	r.begin(0, func() {
 		if r.await(parent) {
-			r.settle(e, r.establish(d, parent, schema.NameIn{Dir: parent.ino, Name: name}))
+			err := r.establish(d, parent, schema.NameIn{Dir: parent.ino, Name: name})
+			if e.path == "" && d.ino != 0 { // A problem of the top's ends the import only if nothing can be put there.
+				e = &entry{path: "."}
+			}
+			r.settle(e, err)
 		}
 		close(d.ready)
 		r.release(parent)

@@ -121,11 +121,15 @@ func (t localTree) examineAll(dir int, dirPath string, page []os.DirEntry, part 
 			if !isOwn && !d.IsDir() && !part.hasHardLinks() {
 				continue
 			}
-			e := &entry{path: p, refusal: checkName(d.Name())}
-			if e.refusal == nil {
-				e = t.examine(dir, d.Name(), p)
+			if err := checkName(d.Name()); err != nil {
+				if isOwn {
+					entries = append(entries, &entry{path: p, refusal: err})
+				}
+				continue
 			}
-			if e.Kind == fs.Directory || (e.names > 1 && part.hasHardLinks()) || (e.names <= 1 && isOwn) {
+			// What cannot be examined may be, or hold, something of this part's.
+			e := t.examine(dir, d.Name(), p)
+			if e.refusal != nil || e.Kind == fs.Directory || (e.names > 1 && part.hasHardLinks()) || (e.names <= 1 && isOwn) {
 				entries = append(entries, e)
 			}
 		}
@@ -146,7 +150,7 @@ func (t localTree) examine(dir int, name, path string) *entry {
 	}
 	e := &entry{path: path, id: idOf(&st), version: versionOf(&st), Description: fs.Description{
 		Kind: kinds[st.Mode&unix.S_IFMT], Mode: st.Mode & 0o7777, UID: st.Uid, GID: st.Gid,
-		Atime: fs.Time(st.Atim.Nano()), Mtime: fs.Time(st.Mtim.Nano()),
+		Atime: nearestTime(st.Atim.Unix()), Mtime: nearestTime(st.Mtim.Unix()),
 	}}
 	if e.Kind != fs.Directory {
 		e.names = int(st.Nlink)
@@ -154,7 +158,8 @@ func (t localTree) examine(dir int, name, path string) *entry {
 	switch e.Kind {
 	case fs.Regular:
 		e.Size = st.Size
-		e.open = func(ctx context.Context) (io.ReadCloser, error) { return t.openFile(ctx, e) }
+		ctime := st.Ctim
+		e.open = func(ctx context.Context) (io.ReadCloser, error) { return t.openFile(ctx, e, ctime) }
 	case fs.Symlink:
 		target := make([]byte, fs.MaxTarget+1)
 		n, err := unix.Readlinkat(dir, name, target)
@@ -170,9 +175,12 @@ func (t localTree) examine(dir int, name, path string) *entry {
 
 func idOf(st *unix.Stat_t) fileID { return fileID{st.Dev, st.Ino} }
 
-// versionOf takes in the ctime, which moves with every change, and which no program can set back.
+// versionOf takes in the ctime, which moves with every change, and which no program can set back. That does not
+// tell files apart: many are written within one tick, and renaming their directories can put one in another's place.
+// Hence the inode's number. The device's is left out, since it differs from one mount to the next.
 func versionOf(st *unix.Stat_t) uint64 {
-	return xxhash.Sum64(make(codec.Writer, 0, 32).Int(st.Size).Int(st.Mtim.Nano()).Int(st.Ctim.Nano()))
+	w := make(codec.Writer, 0, 64).Uint(st.Ino).Int(st.Size).Int(st.Mtim.Nano()).Int(st.Ctim.Nano())
+	return xxhash.Sum64(w.Uint(uint64(st.Mode)).Uint(uint64(st.Uid)).Uint(uint64(st.Gid)))
 }
 
 var errSourceChanged = refuse("left out, since it changed in the source while it was read; import again")

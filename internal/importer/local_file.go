@@ -16,6 +16,18 @@ import (
 // that has passed, a file could be written again and keep its version.
 const clockTick = 20 * time.Millisecond
 
+// untilCtimeMoves allows for file systems that keep whole seconds, as Lustre does.
+func untilCtimeMoves(ctime, now time.Time) time.Duration {
+	tick := clockTick
+	if ctime.Nanosecond() == 0 {
+		tick += time.Second
+	}
+	if age := now.Sub(ctime); age.Abs() < tick {
+		return tick - age
+	}
+	return 0
+}
+
 // A localFile ends with an error unless all that was read from it is of one version.
 type localFile struct {
 	fd           int
@@ -26,15 +38,17 @@ type localFile struct {
 // A sparseFile is one with holes.
 type sparseFile struct{ *localFile }
 
-func (t localTree) openFile(ctx context.Context, e *entry) (io.ReadCloser, error) {
+func (t localTree) openFile(ctx context.Context, e *entry, ctime unix.Timespec) (io.ReadCloser, error) {
+	if wait := untilCtimeMoves(time.Unix(ctime.Unix()), time.Now()); wait > 0 {
+		if err := pace.Sleep(ctx, wait); err != nil {
+			return nil, err
+		}
+	}
 	fd, st, err := t.openSame(e)
 	if err != nil {
 		return nil, err
 	}
 	f := &localFile{fd: fd, version: e.version, size: e.Size}
-	if age := time.Since(time.Unix(st.Ctim.Unix())); age.Abs() < clockTick {
-		_ = pace.Sleep(ctx, clockTick-age) // If ctx has ended, nothing will be made of it.
-	}
 	const blockSize = 512
 	if st.Blocks*blockSize < st.Size { // It may merely be compressed.
 		if hole, err := unix.Seek(fd, 0, unix.SEEK_HOLE); err == nil && hole < st.Size {

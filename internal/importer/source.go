@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"path"
+	"time"
 
 	"shoal/internal/fs"
 	"shoal/internal/lane"
@@ -42,6 +44,12 @@ type entry struct {
 
 type fileID struct{ device, inode uint64 }
 
+// nearestTime does not wrap around beyond the years 1677 and 2262.
+func nearestTime(seconds, nanoseconds int64) fs.Time {
+	const maxSeconds = int64(math.MaxInt64/time.Second) - 1
+	return fs.Time(min(max(seconds, -maxSeconds), maxSeconds)*int64(time.Second) + nanoseconds)
+}
+
 // sparseContent is the content of a file that has holes.
 type sparseContent interface {
 	// eachPiece visits all that is no hole, in order.
@@ -61,7 +69,7 @@ const MaxParts = lane.Count
 // A Part is one of several importers' shares of a source. Number is from 1 to Of.
 type Part struct {
 	Number, Of int
-	lanes      *fs.Builder
+	lanes      interface{ LaneOf(name string) uint16 }
 }
 
 // has goes by the path alone, so that importers agree whatever else they see of the source. A directory keeps its names in

@@ -47,7 +47,7 @@ func (t Target) open(connections int) (*s3Store, error) {
 	transport.MaxIdleConnsPerHost, transport.MaxIdleConns = connections, connections
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds: credentials.NewStaticV4(t.accessKey, t.secretKey, t.sessionToken), Secure: isSecure,
-		Region: t.Region, Transport: privateBuckets{transport}, MaxRetries: maxAttempts,
+		Region: t.Region, Transport: wholeListings{privateBuckets{transport}}, MaxRetries: maxAttempts,
 	})
 	if err != nil {
 		return nil, err
@@ -65,6 +65,31 @@ func (p privateBuckets) RoundTrip(r *http.Request) (*http.Response, error) {
 		r.Header.Set(s3.PrivateBucketHeader, "true")
 	}
 	return p.RoundTripper.RoundTrip(r)
+}
+
+// wholeListings fails a request for a page of a listing unless all of that page has come, so that the client asks again.
+// It would take any other XML for the last page: an error that a store or a proxy has sent with status 200, for example.
+type wholeListings struct{ http.RoundTripper }
+
+// maxListingPage is well above a thousand keys of the greatest length, with every byte escaped.
+const maxListingPage = 64 << 20
+
+func (w wholeListings) RoundTrip(r *http.Request) (*http.Response, error) {
+	response, err := w.RoundTripper.RoundTrip(r)
+	if err != nil || response.StatusCode != http.StatusOK || !strings.Contains(r.URL.RawQuery, "list-type=") {
+		return response, err
+	}
+	defer response.Body.Close()
+	page, err := io.ReadAll(io.LimitReader(response.Body, maxListingPage))
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Contains(page, []byte("ListBucketResult")) && !bytes.Contains(page, []byte("IsTruncated")) {
+		return nil, errors.New("what it has sent is no listing")
+	}
+	whole := *response
+	whole.Body = io.NopCloser(bytes.NewReader(page))
+	return &whole, nil
 }
 
 // An s3Store speaks to its target's endpoint alone. The client follows no redirect.
