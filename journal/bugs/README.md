@@ -718,6 +718,7 @@ These were fixed, or shown to be [beyond any server](../../docs/promises.md#what
 | [SIZE4, OPS7](size4-smaller-replacement-drive.md) | A replacement that was smaller than the failed drive was never rebuilt |
 | [SPOUT1](spout1-stalled-log.md) | A node hung while nobody read its log |
 | [TOOL5](tool5-upgrade-loop.md) | The documented upgrade loop passed an enclosure that did not start, and took out the next |
+| [Imports](imports-that-succeeded-and-were-wrong.md) | Five ways in which `shoal import` succeeded with a wrong copy |
 
 ### `deploy`, the examples and the backup recipes
 

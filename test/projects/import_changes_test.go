@@ -13,6 +13,7 @@ import (
 	"shoal/internal/fs/schema"
 	"shoal/internal/importer"
 	"shoal/test/stack"
+	"shoal/test/testtier"
 )
 
 // Renaming a directory moves no ctime of its files, and files that are written within one tick of the clock have the same.
@@ -85,7 +86,11 @@ func TestABuilderMakesNoFileLongerThanTheLimit(t *testing.T) {
 
 // The plain files are enough to share a stripe, and the transactions of their inodes and names.
 func TestAnImportThatCatchesUpMayStopAtAnyWrite(t *testing.T) {
-	atEveryNthWrite(t, stride(), func(l *lab, pause stack.Pause) {
+	every := 1
+	if testtier.Quick() {
+		every = 11
+	}
+	atEveryNthWrite(t, every, func(l *lab, pause stack.Pause) {
 		const plainFiles = 12
 		d := l.newLocalDir("first=old")
 		l.Must(os.Link(d.at("first"), d.at("second")))
