@@ -21,9 +21,11 @@ A clone drops the note of a symbolic link, so an import into a clone names each 
 
 ## What held
 
-On four enclosures, compared through a mount or by boto3, and checked by `fsck`:
+On four or seven enclosures, compared through a mount, by boto3 or by `--verify`, and checked by `fsck`:
 
 - Twelve rounds of SIGKILL, SIGINT and SIGTERM among 7,500 files, with one importer, two parts, and two on the same part, and with changes and snapshots between them.
+- Five rounds of SIGKILL for three parts in a directory of 30,000 names. Two parts then finished it.
+- 4,000 samples, imported or restored. 70% were deleted, one enclosure was drained, and another killed.
 - An enclosure killed during an import, and an importer stopped for over 30 s.
 - A full cluster, and a project over its quota: a clear error. The full cluster's import was resumed and verified. A quota bites late, as for any writer: a run of 286 MiB ended before one of 20 MiB had refused it.
 - Users' writes, appends, truncations, stores through `mmap`, `copy_file_range`, PUTs and tags, with the mtime set back: all kept and named, and each write moved the ETag.

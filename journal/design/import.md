@@ -86,9 +86,10 @@ A directory's batches go one at a time, which probably limits a flat corpus.
 **Tested:** ten tests in virtual time, with a kill at every write of a small import, and a user's write at every write of a replacement. Those of `test/projects` also ran once under the race detector,
 before the workers were kept. The one of kills took 19 s there on two idle cores. One test imports from a real cluster's S3. One real `kill -9` among 60,000 files was resumed, verified and checked by `fsck`.
 
-**Not tested:** any store but Shoal; NFS or Lustre as a source; devices, sockets and ACLs; a source that changes while it is read; quotas, full clusters and failing enclosures; a cluster
-of mixed builds; snapshots, copies and the trash of imported trees; progress lines, but by eye. The new tests have not been stressed. Of the other suites, only some tests of renames,
-creates, clones and restores were run. `test/kept` has no imported inode, and `test/faults/PROMISES.md` no promise of imports.
+A later review tried faults, full clusters, quotas and changing sources on real processes: see [what it found, and what held](../bugs/imports-that-succeeded-and-were-wrong.md).
+
+**Not tested:** any store but Shoal; NFS or Lustre as a source; ACLs; progress lines, but by eye. No sweep of kills reaches a batch of several leaves, or a packed stripe.
+`test/faults/PROMISES.md` has no promise of imports.
 
 ## The goals
 
