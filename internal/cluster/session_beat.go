@@ -24,7 +24,7 @@ const (
 //	0     4         5         6         8         12      16     24            56           120       121        122       123     124    320    324     440
 //	| crc | version | serving | lengths | session | count | time | unreachable | dead paths | edition | suspects | suspect | flags | note | load | space |
 //
-// The flags are 1 for starved, 2 for strained, and 4 if there is a load. With 8, the load's place has the session's epoch instead.
+// The flags are 1 for starved, 2 for strained, 16 for rushed, and 4 if there is a load. With 8, the load's place has the session's epoch instead.
 type beat struct {
 	tick
 	time    time.Time
@@ -32,6 +32,7 @@ type beat struct {
 	reach
 	slowness
 	isStrained      bool // apart from slowness, since it changes too often to be news
+	isRushed        bool // likewise
 	note, spaceNote []byte
 	load            *Load // or nil
 	// epoch is 0, or that of the session's map while that lacks a fence: see fence.go. One every second would last over a century.
@@ -108,7 +109,7 @@ func (b beat) encode() []byte {
 	data[120] = b.edition
 	data[121] = byte(bit(b.suspected.isHeld))
 	data[122] = byte(b.suspected.enclosure)
-	data[123] = byte(bit(b.isStarved) | bit(b.isStrained)<<1 | bit(b.load != nil && b.epoch == 0)<<2 | bit(b.epoch != 0)<<3)
+	data[123] = byte(bit(b.isStarved) | bit(b.isStrained)<<1 | bit(b.load != nil && b.epoch == 0)<<2 | bit(b.epoch != 0)<<3 | bit(b.isRushed)<<4)
 	copy(data[noteOffset:], b.note)
 	if b.epoch != 0 {
 		le.PutUint32(data[loadOffset:], b.epoch)
@@ -140,6 +141,7 @@ func decodeBeat(data []byte) (beat, bool) {
 		reach:      reach{enclosureSet(data[24:]), [2]enclosureSet{enclosureSet(data[56:]), enclosureSet(data[88:])}},
 		slowness:   slowness{suspicion{EnclosureID(data[122]), data[121] == 1}, data[123]&1 != 0},
 		isStrained: data[123]&2 != 0,
+		isRushed:   data[123]&16 != 0,
 		load:       load,
 		note:       bytes.Clone(data[noteOffset:][:data[6]]),
 		spaceNote:  bytes.Clone(data[spaceNoteOffset:][:data[7]]),

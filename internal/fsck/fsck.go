@@ -18,6 +18,7 @@ import (
 	"shoal/internal/fs"
 	"shoal/internal/keyspace"
 	"shoal/internal/lock"
+	"shoal/internal/pace"
 	"shoal/internal/stripe"
 	"shoal/internal/tree"
 	"shoal/internal/txn"
@@ -126,6 +127,7 @@ const (
 
 // Run checks everything. An error means that the check could not be finished.
 func (c *Checker) Run(ctx context.Context) (Report, error) {
+	ctx = pace.WithHeadStart(ctx)
 	c.report = Report{Verdict: Clean, Problems: []Problem{}}
 	if err := c.checkPages(ctx); err != nil {
 		return c.report, fmt.Errorf("check the metadata pages: %w", err)
@@ -223,6 +225,9 @@ func (c *Checker) checkCopies() {
 
 // audit returns a cell's body, or nil if it is lost.
 func (c *Checker) audit(ctx context.Context, a cell.Addr) ([]byte, error) {
+	if err := c.DB.Foreground().YieldToRush(ctx); err != nil {
+		return nil, err
+	}
 	body, bad, err := c.DB.Cells().Audit(ctx, a)
 	c.step()
 	switch {
@@ -270,7 +275,10 @@ func (c *Checker) checkNode(ctx context.Context, a cell.Addr) error {
 func (c *Checker) checkNamespace(ctx context.Context) (*fs.Census, error) {
 	for round := 0; ; round++ {
 		c.reach(Progress{Unit: "records of the namespace"})
-		census, err := c.FS.Check(ctx, c.step)
+		census, err := c.FS.Check(ctx, func() {
+			c.step()
+			_ = c.DB.Foreground().YieldToRush(ctx) // The check watches ctx.
+		})
 		if err != nil {
 			return nil, fmt.Errorf("check the namespace: %w", err)
 		}

@@ -151,9 +151,12 @@ func Each[T any](ctx context.Context, s *Slice, items []T, cost Cost, do func(T)
 	return cmp.Or(calls.Wait(), err)
 }
 
-// Paying calls do. If clients have been waiting meanwhile, it then waits until the budget allows for the cost.
+// Paying calls do, once no checkpoint is being saved. If clients have been waiting meanwhile, it then waits until the budget allows for the cost.
 func (s *Slice) Paying(ctx context.Context, cost Cost, do func() error) error {
 	clients := s.db.Foreground()
+	if err := clients.YieldToRush(ctx); err != nil {
+		return err
+	}
 	mark := clients.Mark()
 	err := do()
 	if err == nil && clients.BusySince(mark) {

@@ -139,7 +139,7 @@ func (w *worker) serveOne(ctx context.Context) (time.Duration, error) {
 	if !w.isEnabled() || w.session.Serving() != nil {
 		return idlePoll, nil
 	}
-	if !w.wantsRange() {
+	if !w.wantsRange() || w.db.Foreground().MustYield(ctx) {
 		return claimGap, nil
 	}
 	headers, err := w.readHeaders(ctx)

@@ -35,8 +35,11 @@ func IsBackground(ctx context.Context) bool { return ctx.Value(backgroundKey{}) 
 type Foreground struct {
 	// ServedWithin, unless nil, returns how much of the last d was no outage. It is set before any use.
 	ServedWithin func(d time.Duration) time.Duration
+	// Peers, unless nil, share their rushes. It is set before any use too.
+	Peers Peers
 
 	begun, ended atomic.Uint64
+	rush         rush
 }
 
 // Begin says that a client waits, until End.

@@ -200,7 +200,7 @@ func (r *run) finish(ctx context.Context, m *manifest) error {
 	}
 	var u *update
 	if err == nil {
-		u, err = newUpdate(r.store, changes, m, r.Limits, &r.sent)
+		u, err = newUpdate(r.store, changes, r.DB.Foreground(), m, r.Limits, &r.sent)
 	}
 	if err == nil {
 		err = u.run(ctx)

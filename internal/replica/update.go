@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"shoal/internal/fs"
+	"shoal/internal/pace"
 )
 
 // An update makes one copy, by applying changes to the index of the last.
@@ -24,6 +25,8 @@ type update struct {
 	store   Store
 	changes *fs.Changes
 	limits  Limits
+	// Reads of the cluster yield to the checkpoints of its clients.
+	clients *pace.Foreground
 	// The manifest is current only just after save.
 	*manifest
 	index       *index
@@ -54,16 +57,17 @@ const (
 	maxReads = 32
 )
 
-func newUpdate(store Store, changes *fs.Changes, m *manifest, l Limits, sent *atomic.Int64) (*update, error) {
+func newUpdate(store Store, changes *fs.Changes, clients *pace.Foreground, m *manifest, l Limits, sent *atomic.Int64) (*update, error) {
 	x, err := m.openIndex(store, l.NodeSize)
 	return &update{
-		store: store, changes: changes, limits: l, manifest: m, index: x, inUse: map[packID]int64{}, savedAt: time.Now(),
+		store: store, changes: changes, clients: clients, limits: l, manifest: m, index: x, inUse: map[packID]int64{}, savedAt: time.Now(),
 		data: newPacker(store, m.Number, l.PackSize, sent), nodes: newPacker(store, m.Number, l.PackSize, sent),
 	}, err
 }
 
 // run writes all of the copy but its manifest.
 func (u *update) run(ctx context.Context) error {
+	ctx = pace.WithHeadStart(ctx)
 	if err := u.forgetEarlierDeaths(ctx); err != nil {
 		return err
 	}
@@ -234,6 +238,9 @@ func (u *update) copyBatch(ctx context.Context, batch []*inodeCopy) error {
 
 // describe reads all of an inode but its bytes, and divides those into blobs.
 func (u *update) describe(ctx context.Context, c *inodeCopy) (err error) {
+	if err := u.clients.YieldToRush(ctx); err != nil {
+		return err
+	}
 	c.next.number = u.Number
 	if c.next.Description, err = u.changes.Describe(ctx, c.InodeChange); err != nil {
 		return err
@@ -264,6 +271,9 @@ func (u *update) sendData(ctx context.Context, files []*inodeCopy) error {
 		}
 	}
 	return each(ctx, pieces, maxReads, func(ctx context.Context, p piece) (err error) {
+		if err := u.clients.YieldToRush(ctx); err != nil {
+			return err
+		}
 		data := make([]byte, p.length())
 		if err := u.changes.ReadAt(ctx, p.file, data, p.From); err != nil {
 			return fmt.Errorf("read inode %#x of the snapshot: %w", uint64(p.file), err)
@@ -344,6 +354,9 @@ type round struct {
 // gatherRound copies the inodes that are not new, which come in order anyway.
 func (u *update) gatherRound(ctx context.Context) (r round, _ error) {
 	for r.next = *u.Cursor; !r.isLast && len(r.edits) < 2*u.limits.Round; {
+		if err := u.clients.YieldToRush(ctx); err != nil {
+			return r, err
+		}
 		page, err := u.changes.Next(ctx, r.next)
 		if err != nil {
 			return r, err

@@ -37,7 +37,7 @@ func (s *Store) Gather(file uint64, offset int64, data []byte, enough int) Pendi
 	if len(data) == 0 || len(data) > MaxWrite {
 		panic(fmt.Sprintf("stripe: gathered write of %d bytes", len(data)))
 	}
-	s.beginTransfer()
+	s.beginWrite()
 	r := s.large.newRequest(file, offset, data)
 	r.gatherBytes = enough
 	s.large.submit(r)
@@ -57,7 +57,7 @@ func (p Pending) Hurry() {
 
 // Wait returns what Write would.
 func (p Pending) Wait(ctx context.Context) (Written, error) {
-	defer p.request.appender.store.endTransfer()
+	defer p.request.appender.store.endWrite()
 	defer delay.Storing.Begin(1).End()
 	return p.request.waitAndCount(ctx)
 }
@@ -68,8 +68,8 @@ func (s *Store) WriteInBurst(ctx context.Context, file uint64, offset int64, dat
 	if len(data) < smallWrite || len(data) > MaxWrite {
 		return s.Write(ctx, file, offset, data)
 	}
-	s.beginTransfer()
-	defer s.endTransfer()
+	s.beginWrite()
+	defer s.endWrite()
 	defer delay.Storing.Begin(1).End()
 	r := s.large.newRequest(file, offset, data)
 	r.gatherBytes = enough
