@@ -6,22 +6,27 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"shoal/internal/fs"
+	shared "shoal/internal/job"
 	"shoal/internal/keyspace"
 	"shoal/internal/lifecycle"
 	"shoal/internal/pace"
 	"shoal/internal/parallel"
 	"shoal/internal/project"
+	"shoal/internal/replica"
+	"shoal/internal/replica/replicatest"
 	"shoal/test/stack"
 )
 
 var (
 	jobFiles    = flag.Int("job-files", 0, "measure the jobs, on a tree of so many files")
 	filesPerDir = flag.Int("files-per-dir", 1000, "in that tree")
+	besideJob   = flag.String("beside", "remove", "what runs beside the checkpoints: remove, free-snapshot or commands")
 )
 
 // plantTree makes /bucket/tree, and returns the bucket.
@@ -121,43 +126,104 @@ func TestRatesOfJobs(t *testing.T) {
 	})
 }
 
-// Checkpoints are saved and deleted: alone, beside a removal, and beside the clearing up after that.
+// Checkpoints are saved and deleted: alone, beside each kind of job, and beside the clearing up after a removal.
+// The commands have a machine of their own, and are run again and again.
 //
-//	go test ./test/crowd -v -run BesideAJob -job-files 200000 -frontends 20 -timeout 1h
+//	go test ./test/crowd -v -run BesideAJob -job-files 60000 -frontends 8 -rounds 6 -timeout 1h
 func TestCheckpointsBesideAJob(t *testing.T) {
 	if *jobFiles == 0 {
 		t.Skip("needs -job-files")
 	}
 	stack.Run(t, options(t), func(w *stack.World) {
-		const roundsEach = 4
+		// Jobs are back at full speed before each checkpoint.
+		const interval = 2 * time.Second
 		c := &cycle{crowd: gather(w), noise: make([]byte, savedFiles[0].size+writers())}
 		rand.NewChaCha8([32]byte{}).Read(c.noise)
-		top := c.plantTree()
+		top, tool, ctx := c.plantTree(), w.StartTool(), w.Context()
 		c.startUpkeep()
 		time.Sleep(*forming)
-		measure := func(when string, pause time.Duration) {
-			for round := range roundsEach {
-				time.Sleep(pause)
-				dir, err := c.client(0).create(fs.Root, fmt.Sprint(when, round), fs.Directory)
+		measure := func(when string) {
+			var stalls []float64
+			var sum float64
+			var running int
+			for round := range *rounds {
+				time.Sleep(interval)
+				dir, err := c.client(0).create(fs.Root, fmt.Sprint(time.Now().Unix(), round), fs.Directory)
 				w.Must(err)
-				jobs, err := c.all[0].Jobs().List(w.Context())
+				jobs, err := tool.Jobs().List(ctx)
 				w.Must(err)
+				if slices.ContainsFunc(jobs, func(s shared.Status) bool { return s.State == shared.Running }) {
+					running++
+				}
 				stall := c.eachFile(0, func(rank int, name string, data []byte) error { return c.client(rank).put(dir, name, data) })
-				deleting := c.eachFile(0, func(rank int, name string, _ []byte) error { return c.client(rank).remove(dir, name) })
-				t.Logf("%s: saved in %.3f s, deleted in %.3f s; %+v", when, stall.Seconds(), deleting.Seconds(), jobs)
+				c.eachFile(0, func(rank int, name string, _ []byte) error { return c.client(rank).remove(dir, name) })
+				stalls = append(stalls, stall.Seconds())
+				sum += stall.Seconds()
 			}
+			t.Logf("%s: a mean stall of %.3f s, of %.2f; a job was listed before %d", when, sum/float64(*rounds), stalls, running)
 		}
-		measure("warming up", time.Second)
-		measure("alone", time.Second)
-		_, err := c.all[0].RemoveTree(w.Context(), fs.Caller{}, top, "tree")
-		w.Must(err)
-		time.Sleep(4 * time.Second)
-		measure("beside a removal", time.Second)
-		c.awaitNoRecords(keyspace.Removals)
-		time.Sleep(55 * time.Second)
-		measure("beside the reapers", time.Second)
-		time.Sleep(55 * time.Second)
-		measure("beside the work list", 3*time.Second)
+		beside := func(what string, command func(context.Context) error) {
+			running, stop := context.WithCancel(ctx)
+			var commands sync.WaitGroup
+			commands.Go(func() {
+				for running.Err() == nil {
+					if err := command(running); err != nil && running.Err() == nil {
+						t.Errorf("%s: %v", what, err)
+						return
+					}
+				}
+			})
+			measure("beside " + what)
+			stop()
+			commands.Wait()
+		}
+		measure("warming up")
+		measure("alone")
+		switch *besideJob {
+		case "remove":
+			_, err := tool.RemoveTree(ctx, fs.Caller{}, top, "tree")
+			w.Must(err)
+			time.Sleep(interval)
+			measure("beside a removal")
+			c.awaitNoRecords(keyspace.Removals)
+			time.Sleep(40 * time.Second)
+			measure("beside the reapers")
+			time.Sleep(45 * time.Second)
+			measure("beside the work list")
+		case "commands":
+			_, err := tool.AddProject(ctx, "/"+bucket, func(*project.Settings) {})
+			w.Must(err)
+			beside("fsck", func(ctx context.Context) error {
+				_, err := tool.Fsck(ctx, false)
+				return err
+			})
+			beside("replication", func(ctx context.Context) error {
+				source := replica.Source{Session: tool.Session, DB: tool.DB, FS: tool.FS}
+				_, err := source.Run(ctx, top, replica.Target{URL: "s3://vault/tree"}, new(replicatest.Store), replica.Options{})
+				return err
+			})
+			measure("alone")
+			beside("a clone", func(ctx context.Context) error {
+				_, err := tool.ClonePath(ctx, "/"+bucket+"/tree", fs.Root, fmt.Sprint("copy", time.Now().Unix()), false)
+				return err
+			})
+		case "free-snapshot":
+			_, err := tool.AddProject(ctx, "/"+bucket, func(*project.Settings) {})
+			w.Must(err)
+			_, err = tool.CreateSnapshot(ctx, top, "all")
+			w.Must(err)
+			_, err = tool.RemoveTree(ctx, fs.Caller{}, top, "tree")
+			w.Must(err)
+			c.awaitNoRecords(keyspace.Removals)
+			c.awaitNoRecords(keyspace.Lingering)
+			time.Sleep(2 * time.Minute)
+			measure("alone")
+			w.Must(tool.DeleteSnapshot(ctx, top, "all"))
+			time.Sleep(interval)
+			measure("beside the freeing of a snapshot")
+		default:
+			t.Fatalf("there is no job called %q", *besideJob)
+		}
 		c.mustBeClean()
 	})
 }
