@@ -9,11 +9,11 @@ set -euo pipefail
 shoal=$1
 shift
 (($#)) || set -- clone fsck replicate remove free-snapshot
-read -ra train <<<"${TRAIN:---size 128MiB --writers 500 --small-files 6 --rounds 3 --interval 3s}"
+read -ra train <<<"${TRAIN:---size 512MiB --writers 500 --small-files 30 --rounds 4 --interval 3s --retain 4 --keep}"
 
 measure() {
 	local stalls
-	stalls=$("$shoal" bench train --json --corpus corpus "${train[@]}" 2>/dev/null |
+	stalls=$("$shoal" bench train --json --corpus corpus "${train[@]}" "${@:2}" 2>/dev/null |
 		jq -c '[.phases[] | select(.name | test("save")) | .seconds * 100 | round / 100]')
 	echo "$1: stalls of $stalls s; running at the end: $("$shoal" jobs | awk '$3 == "running" {printf "%s with %s items ", $2, $5}')"
 }
@@ -30,6 +30,7 @@ beside() {
 }
 
 await_jobs() {
+	sleep 6 # A removal takes some seconds to be found.
 	while sleep 2 && "$shoal" jobs | grep -q running; do :; done
 }
 
@@ -45,8 +46,8 @@ vault=$(mktemp -d)
 trap 'rm -rf "$vault"' EXIT
 "$shoal" project add /tree >/dev/null
 "$shoal" mkdir /tree/files >/dev/null
-"$shoal" bench creates --dir tree/files --keep --kinds rank --spreads shared --writers 512 --files "${FILES:-100000}" --file-size 100 >/dev/null
-measure "warming up"
+"$shoal" bench creates --dir tree/files --keep --kinds rank --spreads shared --writers 512 --files "${FILES:-250000}" --file-size 100 >/dev/null
+measure "warming up" --rounds 1
 for job; do
 	measure alone
 	case $job in

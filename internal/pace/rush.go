@@ -118,7 +118,11 @@ func (r *rush) isPatient() bool { return r.yielded < MaxYield && !r.isUrgent }
 type headStartKey struct{}
 
 // WithHeadStart returns a context for some work that begins now, and may be small. At first that does not yield.
+// A part of such work gets no second head start.
 func WithHeadStart(ctx context.Context) context.Context {
+	if ctx.Value(headStartKey{}) != nil {
+		return ctx
+	}
 	return context.WithValue(ctx, headStartKey{}, time.Now().Add(headStart))
 }
 

@@ -75,7 +75,7 @@ func TestSmallAndUrgentWorkDoesNotYield(t *testing.T) {
 		if f.MustYield(ctx) || !f.MustYield(t.Context()) {
 			t.Error("all but work that has just begun should yield at once")
 		}
-		if time.Sleep(time.Second); !f.MustYield(ctx) {
+		if time.Sleep(time.Second); !f.MustYield(pace.WithHeadStart(ctx)) {
 			t.Error("the head start has not ended")
 		}
 		if f.WatchRush(true); f.MustYield(ctx) || others.areAsked {
