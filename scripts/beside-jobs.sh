@@ -9,7 +9,7 @@ set -euo pipefail
 shoal=$1
 shift
 (($#)) || set -- clone fsck replicate remove free-snapshot
-read -ra train <<<"${TRAIN:---size 512MiB --writers 500 --small-files 30 --rounds 4 --interval 3s --retain 4 --keep}"
+read -ra train <<<"${TRAIN:---size 512MiB --writers 500 --small-files 20 --rounds 4 --interval 3s --retain 4 --keep}"
 
 measure() {
 	local stalls
@@ -46,7 +46,7 @@ vault=$(mktemp -d)
 trap 'rm -rf "$vault"' EXIT
 "$shoal" project add /tree >/dev/null
 "$shoal" mkdir /tree/files >/dev/null
-"$shoal" bench creates --dir tree/files --keep --kinds rank --spreads shared --writers 512 --files "${FILES:-250000}" --file-size 100 >/dev/null
+"$shoal" bench creates --dir tree/files --keep --kinds rank --spreads shared --writers 512 --files "${FILES:-100000}" --file-size 100 >/dev/null
 measure "warming up" --rounds 1
 for job; do
 	measure alone
