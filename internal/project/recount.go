@@ -177,8 +177,8 @@ func (l *Ledger) holdRanges(forced bool) (ranges []*rangeCount, clean []zone) {
 	return ranges, clean
 }
 
-// releaseRanges ends a count. A range is clean if it was quiet when that began, has not
-// changed since, and its tallies are not in doubt.
+// releaseRanges ends a count. A range is clean if it was quiet when that began, and its tallies are not in doubt.
+// Nor may it have changed since it was held, which can be long before: a receipt stands only for the changes up to then.
 func (l *Ledger) releaseRanges(ranges []*rangeCount, began time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -189,7 +189,7 @@ func (l *Ledger) releaseRanges(ranges []*rangeCount, began time.Time) {
 		switch {
 		case r.unsure:
 			state.dirty[r.first] = dirtyRange{changed: time.Now(), uncounted: began}
-		case !isDirty || began.Sub(current.changed) >= quietTime:
+		case !isDirty || (current.changed.Equal(r.changed) && began.Sub(r.changed) >= quietTime):
 			delete(state.dirty, r.first)
 		default:
 			state.dirty[r.first] = dirtyRange{changed: current.changed, uncounted: began}
