@@ -27,6 +27,7 @@ const (
 	// inheritPoll is how often the map, which is in memory, is looked at.
 	inheritPoll = 250 * time.Millisecond
 	// adoptionPeriod is long, because the command that adds a project normally finishes the work.
+	// It is cut short by the end of any session, which may have been that command's, or its heir's.
 	adoptionPeriod = 30 * time.Second
 
 	// maxRemovals bounds the trees that one front-end takes apart at once, and
@@ -41,6 +42,9 @@ type accountant struct {
 	fs      *fs.FS
 	// inheritedAt is the roster when it last looked for the marks of evicted sessions.
 	inheritedAt roster
+	// adoptedAt is when it last looked for adoptions, by which time endedSessions had ended.
+	adoptedAt     time.Time
+	endedSessions int
 }
 
 // A roster changes whenever a session joins or is evicted.
@@ -128,8 +132,16 @@ func (r *remover) startNew(ctx context.Context) (time.Duration, error) {
 // finishAdoptions resumes the work of a command that was adding a project, and died.
 // It also clears up after the projects' removals.
 func (a *accountant) finishAdoptions(ctx context.Context) (time.Duration, error) {
+	m, projects := a.session.Map(), a.fs.Ledger().Remembered()
+	ended := int(m.NextSession) - len(m.Sessions)
+	// A session that has just begun has yet to read the projects.
+	if len(projects) == 0 || (ended == a.endedSessions && time.Since(a.adoptedAt) < adoptionPeriod) {
+		return refreshPeriod, nil
+	}
+	a.endedSessions = ended
+	defer func() { a.adoptedAt = time.Now() }()
 	var failures error
-	for _, id := range a.fs.Ledger().Remembered() {
+	for _, id := range projects {
 		if a.session.Owns(uint64(id)) {
 			if err := a.fs.Adopt(ctx, fs.Ino(id)); !errors.Is(err, job.ErrCancelled) {
 				failures = errors.Join(failures, err)
@@ -137,5 +149,5 @@ func (a *accountant) finishAdoptions(ctx context.Context) (time.Duration, error)
 			failures = errors.Join(failures, a.fs.EndForewarning(ctx, fs.Ino(id)))
 		}
 	}
-	return adoptionPeriod, failures
+	return refreshPeriod, failures
 }

@@ -223,3 +223,14 @@ func TestACancelledAdoptionGoesOnWhenItIsAskedForAgain(t *testing.T) {
 		l.expectSound(l.files)
 	})
 }
+
+func TestAnAdoptionEndsSoonAfterItsCommandHasDied(t *testing.T) {
+	testtier.Long(t)
+	playBig(t, 0, func(l *bigLab) {
+		done := inBackground(func() error { return l.tool.addProject("/p", project.Settings{}) })
+		l.awaitJob(fs.AdoptionJob, isRunning)
+		l.tool.Host.Kill()
+		<-done
+		l.Within(15*time.Second, func() error { return errorOf(l.b.CreateSnapshot(l.Context(), l.attr("/p").Ino, "first")) })
+	})
+}
