@@ -47,6 +47,7 @@ trap 'rm -rf "$vault"' EXIT
 "$shoal" project add /tree >/dev/null
 "$shoal" mkdir /tree/files >/dev/null
 "$shoal" bench creates --dir tree/files --keep --kinds rank --spreads shared --writers 512 --files "${FILES:-100000}" --file-size 100 >/dev/null
+sleep 30 # New front-ends do not yield yet.
 measure "warming up" --rounds 1
 for job; do
 	measure alone

@@ -43,6 +43,7 @@ type rush struct {
 	mu                 sync.Mutex
 	lookedAt, peakedAt time.Time
 	isOn, isUrgent     bool
+	isWatched          bool
 	// yielded is how much of MaxYield is used up.
 	yielded time.Duration
 }
@@ -89,6 +90,12 @@ func (c *Call) End() {
 func (f *Foreground) WatchRush(isUrgent bool) {
 	f.rush.mu.Lock()
 	defer f.rush.mu.Unlock()
+	if !f.rush.isWatched {
+		// A front-end begins with no patience. Otherwise nothing would get done while they kept restarting under load.
+		f.rush.isWatched = true
+		f.rush.yielded = MaxYield
+		f.rush.lookedAt = time.Now()
+	}
 	f.rush.isUrgent = isUrgent
 	f.lookForRush()
 }

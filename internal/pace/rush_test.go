@@ -35,6 +35,7 @@ func TestWorkYieldsToTheWholeOfEachCheckpoint(t *testing.T) {
 		others := new(peers)
 		f := &pace.Foreground{Peers: others}
 		const stall = 20 * time.Second
+		watch(t, f, 0, pace.MaxYield)
 		for round := range 10 {
 			if yielded := watch(t, f, pace.RushChanges, stall); yielded != stall || !others.areAsked {
 				t.Fatalf("round %d: it yielded for %v, and asks the peers to: %v", round, yielded, others.areAsked)
@@ -56,7 +57,7 @@ func TestNoPatternOfRushesTakesOverHalfOfTheTime(t *testing.T) {
 			for range 100 {
 				others.areRushed = random.IntN(2) == 0
 				yielded += watch(t, f, random.IntN(2*pace.RushChanges), time.Duration(random.Int64N(int64(time.Second)<<(seed%7))))
-				if worked := time.Since(began) - yielded; yielded > worked+pace.MaxYield {
+				if worked := time.Since(began) - yielded; yielded > worked {
 					t.Fatalf("seed %d: it has yielded for %v, and worked for %v", seed, yielded, worked)
 				}
 			}
@@ -68,6 +69,7 @@ func TestSmallAndUrgentWorkDoesNotYield(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		others := new(peers)
 		f := &pace.Foreground{Peers: others}
+		watch(t, f, 0, pace.MaxYield)
 		ctx := pace.WithHeadStart(t.Context())
 		for range pace.RushChanges {
 			f.BeginChange()

@@ -141,7 +141,7 @@ func TestCheckpointsBesideAJob(t *testing.T) {
 		rand.NewChaCha8([32]byte{}).Read(c.noise)
 		top, tool, ctx := c.plantTree(), w.StartTool(), w.Context()
 		c.startUpkeep()
-		time.Sleep(*forming)
+		time.Sleep(pace.MaxYield) // New front-ends do not yield yet.
 		measure := func(when string) {
 			var stalls []float64
 			var sum float64

@@ -17,6 +17,7 @@ import (
 func TestEverySessionHearsOfACrowdThatWritesButNotOfOneThatReads(t *testing.T) {
 	play(t, func(l *lab) {
 		tool := l.StartTool()
+		time.Sleep(pace.MaxYield) // The front-ends gain their patience.
 		const clients = 4 * pace.RushChanges
 		expect := func(what string, want bool, call func(p string) error) {
 			ctx, stop := context.WithCancel(l.Context())
@@ -49,6 +50,7 @@ func TestJobsWaitForACheckpointButNotForEver(t *testing.T) {
 	testtier.Long(t)
 	playBig(t, 0, func(l *bigLab) {
 		l.Must(l.tool.addProject("/p", project.Settings{}))
+		time.Sleep(pace.MaxYield) // The front-ends gain their patience.
 		for range pace.RushChanges {
 			l.a.DB.Foreground().BeginChange()
 		}
