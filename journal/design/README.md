@@ -102,6 +102,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [nursery](nursery.md) | A small PUT in one swap: what it gains with its drain, why batching does not, and the rules that make it safe. Built, and kept as a patch |
 | [work-list](work-list.md) | Upkeep that follows change, and does not wait for the sweep |
 | [jobs](jobs.md) | Work on a whole tree, which all front-ends share |
+| [yielding-to-a-checkpoint](yielding-to-a-checkpoint.md) | Jobs stop for a checkpoint on every session, and how the gates of upkeep at size stand |
 | [fence-lists](fence-lists.md) | A rename fences the busy directories below it, so that their PUTs claim nothing |
 | [held-bytes](held-bytes.md) | A limit on the deleted data that a project's trash, snapshots and open files hold |
 | [usage](usage.md) | What each project uses, derived from its inodes and not counted |

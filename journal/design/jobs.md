@@ -98,6 +98,6 @@ Nothing else was found, by these trials:
 
 ## What is left
 
-- A front-end knows only of its own clients. One that has none, or a command, goes at full speed during others' checkpoint.
+- A front-end knew only of its own clients. One that had none, or a command, went at full speed during others' checkpoint. [That has been mended](yielding-to-a-checkpoint.md), and that entry has later figures.
 - `fsck`'s pages and names, `du` outside a project, and restoring or emptying a trash still run on one machine.
 - One directory is cut into at most its 1,024 lanes, and each step reads a whole lane.
