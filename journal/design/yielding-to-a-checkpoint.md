@@ -46,11 +46,42 @@ The job is back at full speed before each. One checkpoint differs from the next 
 They cannot be stopped half-way, since clients could meet their intents. It also explains why pacing the reapers had gained nothing. Allowing 32 saves a third to a half of it. That was left out, since
 its cost to the rates was not measured, and a checkpoint of 15 s would not notice.
 
-REAL
+**On real processes it is not settled.** This is one run of `scripts/beside-jobs.sh`, with 3 front-ends, 100,000 files and checkpoints of 10,500 files, on four cores of a very busy machine.
+The commands share those cores. The stall alone moved by more than any job moved it, and the earlier build was not run. A try on a quiet machine ran out of time before its first job.
+
+| Three stalls, s | `fsck` | A backup | A clone | A removal |
+|---|---|---|---|---|
+| Alone, just before | 2.73, 2.75, 3.06 | 2.09, 2.48, 2.31 | 2.14, 1.86, 1.75 | 2.35, 3.11, 3.38 |
+| Beside it | 3.14, 2.55, 3.02 | 2.04, 2.51, 3.06 | 1.81, 2.12, 2.47 | 3.78, 3.41, 3.57 |
+| The means | +2% | +11% | +11% | +22% |
+
+The freeing of a snapshot goes through the same gate, and was not measured beside a checkpoint.
 
 ## The gates of upkeep at size
 
-GATES
+| Gate | Verdict | Measurement | What stands in the way |
+|---|---|---|---|
+| 1. Idle reads after 400,000 deletes are at most doubled | Met | 23 and then 31 pages a second, [on an earlier build](work-list.md). `DeletesLeaveNothingToRead` and the other tests of `test/costs` pass on this one | |
+| ...and an emptied directory lists at once | **Missed for two minutes** | 3 s for 400,000 names, on that build | Tombstones must stay so long |
+| 2. One change among 2 million files diffs in under 1 s, for at most 3% of the main job | Met | 0.03 to 0.10 s, and 2.3%, [on an earlier build](change-marks.md). `ADiffReadsLittleMoreThanWhatHasChanged` passes on this one | The 3% was never measured at 80 front-ends |
+| 3. Eight front-ends are five times as fast as one | **Missed,** but for lifecycle | Lifecycle 6.4, removal 4.6, clone 4.0, `project add` 3.7, freeing a snapshot 2.2: [the rates](../../docs/capacity.md#work-on-a-whole-tree). `fsck` was not measured | Two seconds to spread and one or two to end, in runs of 10 to 20 s. By arithmetic a removal and a clone would about pass without those. A snapshot's job kept only 5 to 8 at work, with twice the operations for a file: that was not traced |
+| ...and a checkpoint beside a job stalls at most a tenth longer | Met in virtual time for a stall of 1.2 s, **missed for one of 0.5 s,** and not shown on real processes | Above | The operations that have been begun, and the half second until a command hears |
+| 4. No fatal pair after a rebuild | Met | `DoubledStripsAreCountedAndPartedWhenTheirEnclosureReturns` passes on this build | |
+| 5. A rebuild keeps 90% beside a trickle, yields to a checkpoint, and a reboot starts none | Met in virtual time | `ARebuildIgnoresATrickleOfReadsAndYieldsToACrowd` and `OnlyAWholeLargeEnclosureIsGivenTimeToReboot` pass on this build. On real processes [an earlier one](rebuilding-at-size.md) kept 88 to 90% | No real network has shown the rate |
+| 6. 160 front-ends join within 20 epochs | Met | 10 epochs and 2.2 s. Killed and restarted together: 8 epochs and 1.8 s | |
+| ...and no write takes 5 s while the enclosures restart in turn | **Missed** | The slowest took 17.7 s, and none gave up | Below |
+
+Gate 6 is one run of real processes on a quiet machine of 32 cores, with 8 enclosures. 160 clients each write their own 4 KiB of one small file. Every 3.5 s an enclosure is killed for 1.5 s, without waiting for health.
+
+| | Writes a second | Median | Slowest 1% | Slowest | Lost swaps | Completions of others' updates, for each swap |
+|---|---|---|---|---|---|---|
+| No fault | 1,337 | 30 ms | 0.8 s | 1.8 s | 84% | 0.24 |
+| Eight restarts, in 146 epochs | 515 | 49 ms | 6.5 s | 17.7 s | 77% | 0.45 |
+
+**The cluster never stops: some front-ends starve.** Every second of the restarts had over 100 writes, and a fair queue would have made each wait 0.3 s. With 32 front-ends on four busy cores and three restarts, the slowest took 2.2 s.
+In virtual time, [the older test](hot-pages.md#the-longest-write) now makes 76 writes a second, and its longest takes 9.0 s.
+Where the starved ones wait was not traced. By reading, a winner goes on from its own fresh version, while a loser sleeps and must read again, and a read that needs all copies to agree is repeated without any pause.
+The cure is turns for one page, in the core of [the cells' protocol](cells.md). That was not tried. The map's protocol was not changed.
 
 ## Wrong guesses
 
