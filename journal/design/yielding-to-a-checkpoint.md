@@ -87,4 +87,4 @@ The cure is turns for one page, in the core of [the cells' protocol](cells.md). 
 
 - *"Stopping the job will end its cost."* For a checkpoint of half a second it hardly changed that.
 - *"Every job should have its free second."* `fsck` then had two, and a small check never stopped.
-- *"The enclosures limit eight front-ends."* Three times as many gave a removal 14% more, and a clone nothing.
+- *"The enclosures limit eight front-ends."* Three times as many gave a removal 14% more than the older run, of a larger tree, and a clone nothing.
