@@ -55,12 +55,16 @@ func TestJobsWaitForACheckpointButNotForEver(t *testing.T) {
 			l.a.DB.Foreground().BeginChange()
 		}
 		time.Sleep(2 * time.Second)
+		// With the usual batches, so small a backup could end within its head start.
+		smallBatches := replica.Limits{PackSize: 1 << 20, NodeSize: 16 << 10, Batch: 16, Round: 1 << 19, SaveEvery: time.Minute, MaxHeld: 96 << 20}
 		began := time.Now()
 		var jobs sync.WaitGroup
 		for name, do := range map[string]func() error{
-			"a clone":  func() error { return l.tool.clone("/p/t", "/p/copy", false) },
-			"a check":  func() error { return errorOf(l.tool.Fsck(l.Context(), false)) },
-			"a backup": func() error { return errorOf(l.tool.replicate(new(replicatest.Store), replica.Options{})) },
+			"a clone": func() error { return l.tool.clone("/p/t", "/p/copy", false) },
+			"a check": func() error { return errorOf(l.tool.Fsck(l.Context(), false)) },
+			"a backup": func() error {
+				return errorOf(l.tool.replicate(new(replicatest.Store), replica.Options{Limits: smallBatches}))
+			},
 		} {
 			jobs.Go(func() {
 				err := do()
