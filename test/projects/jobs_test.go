@@ -231,8 +231,8 @@ func TestAnAdoptionEndsSoonAfterItsCommandHasDied(t *testing.T) {
 		l.awaitJob(fs.AdoptionJob, isRunning)
 		l.tool.Host.Kill()
 		<-done
-		// The eviction and the work take 10 to 19 s. A front-end that only looked every 30 s would not have begun.
-		time.Sleep(26 * time.Second)
+		// The eviction and the work take 10 to 19 s. A front-end that only looked every 30 s would be too late.
+		time.Sleep(23 * time.Second)
 		l.Must(errorOf(l.b.CreateSnapshot(l.Context(), l.attr("/p").Ino, "first")))
 	})
 }
