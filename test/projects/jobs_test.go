@@ -223,3 +223,16 @@ func TestACancelledAdoptionGoesOnWhenItIsAskedForAgain(t *testing.T) {
 		l.expectSound(l.files)
 	})
 }
+
+func TestAnAdoptionEndsSoonAfterItsCommandHasDied(t *testing.T) {
+	testtier.Long(t)
+	playBig(t, 0, func(l *bigLab) {
+		done := inBackground(func() error { return l.tool.addProject("/p", project.Settings{}) })
+		l.awaitJob(fs.AdoptionJob, isRunning)
+		l.tool.Host.Kill()
+		<-done
+		// The eviction and the work take 10 to 19 s. A front-end that only looked every 30 s would be too late.
+		time.Sleep(23 * time.Second)
+		l.Must(errorOf(l.b.CreateSnapshot(l.Context(), l.attr("/p").Ino, "first")))
+	})
+}
