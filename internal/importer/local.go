@@ -18,6 +18,7 @@ import (
 	"shoal/internal/codec"
 	"shoal/internal/fs"
 	"shoal/internal/fs/schema"
+	"shoal/internal/lane"
 	"shoal/internal/parallel"
 )
 
@@ -48,6 +49,10 @@ func (t localTree) origin() string { return t.given }
 // A directory is read so many names at a time, of which so many are examined at once, since each may take a network's round trip.
 const namesInPage, maxExamining = 512, 16
 
+// A directory of over manyNames has more leaves than there are files in flight, so each name would take a swap. The rest of it is
+// therefore read namesByLane at a time, and imported in the order in which the cluster keeps them.
+const manyNames, namesByLane = 4096, 1 << 16
+
 func (t localTree) walk(_ context.Context, part Part, visit func(*entry) error) error {
 	return t.walkFrom(t.examine(unix.AT_FDCWD, t.top, ""), part, visit)
 }
@@ -65,29 +70,49 @@ func (t localTree) walkFrom(e *entry, part Part, visit func(*entry) error) error
 	if err := visit(e); err != nil {
 		return err
 	}
-	for {
-		page, err := dir.ReadDir(namesInPage)
+	for read := 0; ; {
+		names, err := readInOrder(dir, read >= manyNames, part)
 		if err == io.EOF {
 			return nil
 		}
 		if err != nil {
 			return visit(&entry{path: e.path, refusal: err})
 		}
-		for _, found := range t.examineAll(fd, e.path, page, part) {
-			if err := t.walkFrom(found, part, visit); err != nil {
-				return err
+		read += len(names)
+		for page := range slices.Chunk(names, namesInPage) {
+			for _, found := range t.examineAll(fd, e.path, page, part) {
+				if err := t.walkFrom(found, part, visit); err != nil {
+					return err
+				}
 			}
 		}
 	}
 }
 
+// readInOrder returns a directory's next names.
+func readInOrder(dir *os.File, isLarge bool, part Part) ([]os.DirEntry, error) {
+	count := namesInPage
+	if isLarge {
+		count = namesByLane
+	}
+	names, err := dir.ReadDir(count)
+	// Files that are made together are read together by a job that goes by their names.
+	slices.SortFunc(names, func(a, b os.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
+	if isLarge {
+		byLane := make([][]os.DirEntry, lane.Count)
+		for _, d := range names {
+			at := part.lanes.LaneOf(d.Name())
+			byLane[at] = append(byLane[at], d)
+		}
+		return slices.Concat(byLane...), err
+	}
+	// Importers that began at the same name would be in the same directory throughout, and lose swaps to each other.
+	first := len(names) * (part.Number - 1) / part.Of
+	return slices.Concat(names[first:], names[:first]), err
+}
+
 // examineAll returns the entries of a page that a part has to visit.
 func (t localTree) examineAll(dir int, dirPath string, page []os.DirEntry, part Part) []*entry {
-	// Files that are made together are read together by a job that goes by their names.
-	slices.SortFunc(page, func(a, b os.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
-	// Importers that began at the same name would be in the same directory throughout, and lose swaps to each other.
-	first := len(page) * (part.Number - 1) / part.Of
-	page = slices.Concat(page[first:], page[:first])
 	chunks := slices.Collect(slices.Chunk(page, 1+len(page)/maxExamining))
 	found, _ := parallel.Map(chunks, maxExamining, func(chunk []os.DirEntry) (entries []*entry, _ error) {
 		for _, d := range chunk {
@@ -96,11 +121,15 @@ func (t localTree) examineAll(dir int, dirPath string, page []os.DirEntry, part 
 			if !isOwn && !d.IsDir() && !part.hasHardLinks() {
 				continue
 			}
-			e := &entry{path: p, refusal: checkName(d.Name())}
-			if e.refusal == nil {
-				e = t.examine(dir, d.Name(), p)
+			if err := checkName(d.Name()); err != nil {
+				if isOwn {
+					entries = append(entries, &entry{path: p, refusal: err})
+				}
+				continue
 			}
-			if e.Kind == fs.Directory || (e.names > 1 && part.hasHardLinks()) || (e.names <= 1 && isOwn) {
+			// What cannot be examined may be, or hold, something of this part's.
+			e := t.examine(dir, d.Name(), p)
+			if e.refusal != nil || e.Kind == fs.Directory || (e.names > 1 && part.hasHardLinks()) || (e.names <= 1 && isOwn) {
 				entries = append(entries, e)
 			}
 		}
@@ -121,7 +150,7 @@ func (t localTree) examine(dir int, name, path string) *entry {
 	}
 	e := &entry{path: path, id: idOf(&st), version: versionOf(&st), Description: fs.Description{
 		Kind: kinds[st.Mode&unix.S_IFMT], Mode: st.Mode & 0o7777, UID: st.Uid, GID: st.Gid,
-		Atime: fs.Time(st.Atim.Nano()), Mtime: fs.Time(st.Mtim.Nano()),
+		Atime: nearestTime(st.Atim.Unix()), Mtime: nearestTime(st.Mtim.Unix()),
 	}}
 	if e.Kind != fs.Directory {
 		e.names = int(st.Nlink)
@@ -129,7 +158,8 @@ func (t localTree) examine(dir int, name, path string) *entry {
 	switch e.Kind {
 	case fs.Regular:
 		e.Size = st.Size
-		e.open = func(ctx context.Context) (io.ReadCloser, error) { return t.openFile(ctx, e) }
+		ctime := st.Ctim
+		e.open = func(ctx context.Context) (io.ReadCloser, error) { return t.openFile(ctx, e, ctime) }
 	case fs.Symlink:
 		target := make([]byte, fs.MaxTarget+1)
 		n, err := unix.Readlinkat(dir, name, target)
@@ -145,9 +175,12 @@ func (t localTree) examine(dir int, name, path string) *entry {
 
 func idOf(st *unix.Stat_t) fileID { return fileID{st.Dev, st.Ino} }
 
-// versionOf takes in the ctime, which moves with every change, and which no program can set back.
+// versionOf takes in the ctime, which moves with every change, and which no program can set back. That does not
+// tell files apart: many are written within one tick, and renaming their directories can put one in another's place.
+// Hence the inode's number. The device's is left out, since it differs from one mount to the next.
 func versionOf(st *unix.Stat_t) uint64 {
-	return xxhash.Sum64(make(codec.Writer, 0, 32).Int(st.Size).Int(st.Mtim.Nano()).Int(st.Ctim.Nano()))
+	w := make(codec.Writer, 0, 64).Uint(st.Ino).Int(st.Size).Int(st.Mtim.Nano()).Int(st.Ctim.Nano())
+	return xxhash.Sum64(w.Uint(uint64(st.Mode)).Uint(uint64(st.Uid)).Uint(uint64(st.Gid)))
 }
 
 var errSourceChanged = refuse("left out, since it changed in the source while it was read; import again")

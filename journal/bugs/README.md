@@ -399,6 +399,8 @@ These were fixed, or shown to be [beyond any server](../../docs/promises.md#what
 
 | ID | What went wrong |
 |---|---|
+| [TALLY1](tally1-change-during-a-slow-count.md) | A project's usage stayed wrong after a slow round of counts |
+| [TALLY2](tally2-adoption-is-not-resumed.md) | A project stayed "counting" for as long as front-ends kept dying |
 | [ADMIN4](admin4-file-leaves-its-project.md) | A file stopped counting when its name outside the project was renamed |
 | [ADMIN7](admin7-upload-before-its-project.md) | An upload that was begun before `project add` had no quota |
 | [AUDIT10](audit10-link-during-adoption.md) | While `project add` ran, a hard link within the tree failed with EXDEV |
@@ -718,6 +720,7 @@ These were fixed, or shown to be [beyond any server](../../docs/promises.md#what
 | [SIZE4, OPS7](size4-smaller-replacement-drive.md) | A replacement that was smaller than the failed drive was never rebuilt |
 | [SPOUT1](spout1-stalled-log.md) | A node hung while nobody read its log |
 | [TOOL5](tool5-upgrade-loop.md) | The documented upgrade loop passed an enclosure that did not start, and took out the next |
+| [Imports](imports-that-succeeded-and-were-wrong.md) | Five ways in which `shoal import` succeeded with a wrong copy |
 
 ### `deploy`, the examples and the backup recipes
 
