@@ -59,7 +59,8 @@ The simulation is too short to restack. These checks found no loss.
 
 | Check | Runs |
 |---|---|
-| `TestRestackingAgainstAModel`: the copier is killed or paused in mid-copy, while its files are changed, cloned, snapshotted and deleted. The copying must then end | 52 seeds. In 8 more the cleaner came first |
+| `TestRestackingAgainstAModel`: the copier is killed or paused in mid-copy, while its files are changed, cloned, snapshotted and deleted. The copying must then end | 60 seeds. In 8 of them the cleaner came first, and no copier was stopped |
+| [Real processes](../runs/upgrade-from-25d8cf4e.md#restacking), beside front-ends of 25d8cf4e, with kills and pauses, and nearly full | 3 runs |
 | The simulation, on a build that closes segments every 0.2 s and restacks most of them at once | 320 seeds, with unstable writes, hung drives and slow enclosures |
 | Mixed sizes, restacked until nothing was scattered, on 3 to 12 enclosures | 64 seeds. None needed a second copy |
 

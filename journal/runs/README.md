@@ -47,3 +47,4 @@ Measurements and audits, each of the build that it names. [Performance](../../do
 | [in-turn-on-32-cores](in-turn-on-32-cores.md) | Against 25d8cf4e, mounts save 2.7 times as fast and S3 a tenth faster. NFS is level, but its small writes and its samples have lost |
 | [figures-of-earlier-builds](figures-of-earlier-builds.md) | Tables that the manual once had: one node alone, peers, uneven links, faults, cold lookups, and the cost of a byte |
 | [last-runs-at-the-whole-size](last-runs-at-the-whole-size.md) | Faults at the peak, and the final build in turn with 25d8cf4e |
+| [upgrade-from-25d8cf4e](upgrade-from-25d8cf4e.md) | Rolling upgrades with mounts, snapshots and kills, and restacking beside old front-ends, lost nothing |

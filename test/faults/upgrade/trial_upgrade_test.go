@@ -2,7 +2,7 @@
 
 // The trials take minutes each, so CI has only their short relatives. Run them before a release:
 //
-//	SHOAL_TESTS=full go test -tags trial ./test/faults/upgrade -v -run Trial -timeout 1h
+//	SHOAL_TESTS=full go test -tags trial ./test/faults/upgrade -v -run Trial -timeout 2h
 //
 // journal/runs/upgrade-from-25d8cf4e.md has their record.
 
