@@ -7,7 +7,7 @@ They check 48 of those. Up to seven parts ran at once on eight cores, which were
 
 | Promise | What happened | Outcome |
 |---|---|---|
-| P329: the front-ends finish a `project add` that was killed | While one to three of four front-ends failed every few seconds, nobody did. In one run the count stood at 928 of 8,000 files after 160 s. Snapshots were refused meanwhile. It showed in 3 runs of 3 | Fixed by cf4c8be4. The part then passed |
+| P329: the front-ends finish a `project add` that was killed | While one to three of four front-ends failed every few seconds, nobody did. In one run the count stood at 928 of 8,000 files after 160 s. Snapshots were refused meanwhile. It showed in 3 runs of 3 | Fixed: [TALLY2](../bugs/tally2-adoption-is-not-resumed.md). The part then passed |
 | P143, P332: a diff has each file whose mtime differs | The diff by marks left out a file with the same bytes, whose mtime had run on. That needs no fault | Open: [DIFF2](../bugs/diff2-mtime-runs-on.md) |
 
 A lead: one connection that the store drops at a command's first request ends `replicate copies` or `verify` at once, with "the store does not answer". The manual says that a restore waits five minutes for a store that stops answering. A restore was not seen to fail so.
