@@ -119,11 +119,14 @@ func (s Source) Schedule(ctx context.Context, clusterKey []byte, top fs.Ino, t T
 		return errors.New("a schedule needs keys that do not expire; unset AWS_SESSION_TOKEN")
 	}
 	// A wrong key or URL is found now, and not by an alert.
-	if _, _, err := (&run{Source: s, store: store, top: top}).findLast(ctx); err != nil {
+	last, _, err := (&run{Source: s, store: store, top: top}).findLast(ctx)
+	if err != nil {
 		return err
 	}
+	// Earlier runs may have left a snapshot, which is the schedule's from now on.
+	snapshots := cmp.Or(last, &manifest{Series: t.series()}).snapshotPrefix()
 	keys := sealerOf(clusterKey).Seal(nil, nil, codec.Writer(nil).String(t.accessKey).String(t.secretKey), []byte(t.Endpoint))
-	_, err := s.edit(ctx, top, t.URL, func(r *Replica) error {
+	_, err = s.edit(ctx, top, t.URL, func(r *Replica) error {
 		if r.Every == 0 || r.Endpoint != t.Endpoint {
 			r.Added, r.Newest = s.Session.Now().UTC(), time.Time{}
 		}
@@ -131,6 +134,7 @@ func (s Source) Schedule(ctx context.Context, clusterKey []byte, top fs.Ino, t T
 		if value, _ := json.Marshal(r); len(value) > txn.MaxValue-roomForRuns {
 			return errLongSecrets
 		}
+		r.Snapshots = cmp.Or(r.Snapshots, snapshots)
 		return nil
 	})
 	return err

@@ -402,6 +402,37 @@ func TestAScheduleOutlivesItsFrontEndAndSaysWhenItIsBehind(t *testing.T) {
 	})
 }
 
+func TestRemovingAScheduleThatHasNeverRunDeletesTheSnapshotOfAnEarlierRun(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		earlier  replica.Target
+		isCutOff bool
+	}{
+		"finished":            {earlier: vault},
+		"cut off":             {earlier: vault, isCutOff: true},
+		"at another endpoint": {earlier: replica.Target{URL: vault.URL, Endpoint: "http://former"}},
+	} {
+		playWithoutUpkeep(t, func(l *lab) {
+			l.Must(errors.Join(l.b.addProject("/p", project.Settings{}), l.b.write("/p/f", "1")))
+			store, top := new(replicatest.Store), l.attr("/p").Ino
+			other, err := l.b.replicas().Run(l.Context(), top, replica.Target{URL: "s3://other/p"}, new(replicatest.Store), replica.Options{})
+			l.Must(err)
+			if c.isCutOff {
+				failFrom(store, 2)
+			}
+			if _, err := l.b.replicas().Run(l.Context(), top, c.earlier, store, replica.Options{}); (err != nil) != c.isCutOff {
+				l.Fatalf("%s: the run returned %v", name, err)
+			}
+			store.Intercept(nil)
+			l.Must(l.b.replicas().Schedule(l.Context(), []byte("the cluster's key"), top, vault, store, time.Hour, 2))
+			l.Must(l.b.replicas().Unschedule(l.Context(), top, vault.URL))
+			if left, err := l.b.Snapshots(l.Context(), top); err != nil || len(left) != 1 || left[0].Name != other.Snapshot {
+				l.Errorf("%s: the project has the snapshots %v, want only that of another URL: %v", name, left, err)
+			}
+		})
+	}
+}
+
 func TestNoCopyIsMadeWithoutTheFeature(t *testing.T) {
 	t.Parallel()
 	stack.Run(t, clustertest.Options{Enclosures: 3, Without: []cluster.Feature{cluster.Replicas}}, func(w *stack.World) {
