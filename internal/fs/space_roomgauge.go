@@ -8,8 +8,9 @@ import (
 // A roomGauge says when lingering files must give their room back early. That is when little
 // is free, or when so much has lately gone that the rest may not last until their grace has passed.
 type roomGauge struct {
-	isShort   atomic.Bool
-	freeBytes atomic.Int64
+	isShort    atomic.Bool
+	isHalfFull atomic.Bool
+	freeBytes  atomic.Int64
 
 	mu           sync.Mutex
 	bytes, files recentPeak
@@ -31,6 +32,7 @@ func (g *roomGauge) note(u Usage, now Time) {
 	lacksFiles := g.files.note(u.FreeFiles, u.Files, now)
 	g.freeBytes.Store(u.FreeBytes)
 	g.isShort.Store(lacksBytes || lacksFiles)
+	g.isHalfFull.Store(u.FreeBytes < u.Bytes/2 || u.FreeFiles < u.Files/2)
 }
 
 func (p *recentPeak) note(free, total int64, now Time) (isShort bool) {

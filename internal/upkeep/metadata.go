@@ -191,6 +191,5 @@ func (k *keeper) sweepListed(ctx context.Context) (time.Duration, error) {
 	perLeaf := k.timeToSweep(worklist.MaxVisits)
 	return worklist.Period, k.fs.SweepListed(ctx, func() {
 		_ = k.db.Foreground().Rest(ctx, perLeaf, sweepYield-1) // The visit watches ctx.
-		_ = k.db.Foreground().YieldToRush(ctx)
 	})
 }

@@ -24,13 +24,30 @@ The rejected designs lost on reasoning, unless a figure is given.
 | With what does a front-end begin? | No patience | All of it, as at first. Front-ends that kept restarting under load would never have worked |
 | Small jobs? | Their first second is free | Otherwise `rm -r` of three files, or a pod's clone, could wait for 30 s |
 | While room is short? | Nothing stops | The checkpoint may be waiting for that very room |
+| While a removal frees room that may be needed? | Nothing stops either: [below](#the-room-that-the-checkpoint-needs) | |
 
-The budget stays, for the reads between checkpoints and for writes that never let up. The sweep, the scrub and rebuilds keep their own rests.
+The budget stays, for the reads between checkpoints and for writes that never let up. The sweep, the work list, the scrub and rebuilds keep their own rests.
+
+## The room that the checkpoint needs
+
+At first only the cluster's gauge of short room could forbid a stop. That broke the usual cycle under a quota. With room for one checkpoint and a half, the old one was removed and the next begun at once.
+The removal stopped after its free second, so the project's usage did not fall, and the 16th of 24 writers got `EDQUOT`. And a DeleteBucket, which waits for its own removal, took 35 s instead of 9 for a deep tree of empty directories. Both are in virtual time.
+
+During a rush, each front-end now reads the list of removals once a second. Nothing stops while one is of a bucket, is in a project with a quota, or is in a cluster that is over half full. Those checkpoints stall as they did before this design.
+
+| Rejected | Why |
+|---|---|
+| Exempting only that job | A front-end's jobs share one worker, and one that has stopped keeps its places there. Other sessions would also sit on the ranges that they had claimed |
+| Only above half of the quota | Usage is several seconds old, and falls as the removal goes on. So the removal would stop half-way, and resume late |
+| Leaving a full cluster to the gauge | That trips once half of the free room has gone. The removal, the short grace and the cleaning would all have to fit into the other half. This is by reasoning: no `ENOSPC` was provoked |
+
+The work list stopped too at first. It purges the trash, which counts towards a project's held limit, and the table below shows no gain from its stopping. So it no longer does.
+The freeing of a deleted snapshot still stops until the gauge trips.
 
 ## What it gains
 
 `TestCheckpointsBesideAJob` with `-job-files 60000 -frontends 8`, over 4 enclosures in virtual time. Each cell is the mean stall in seconds of six checkpoints of one run, or of four with 800 writers.
-The job is back at full speed before each. One checkpoint differs from the next by a tenth, so a cell is good to about 5%.
+The job is back at full speed before each, and the work list still stopped. One checkpoint differs from the next by a tenth, so a cell is good to about 5%.
 
 | | 200 writers: before | Now | Now, with 32 operations at once | 800 writers: before | Now |
 |---|---|---|---|---|---|
