@@ -15,6 +15,8 @@
 #       files          files of 4 KiB in one directory, and their messages and CPU
 #       storms         the worst of ten new directories; S3 only
 #       overwrite      synced writes of 4 KiB into a file each, and into one; not S3
+#       read           shuffled samples, streamed shards, and one file for all
+#       single         one client writes 1 GiB, and reads it back
 #       creates        files of 4 KiB in one directory, in 128, and in one each
 #       naming         the same in one directory, with increasing and random names
 #       rename         the same by write-then-rename; not S3
@@ -74,9 +76,10 @@ done
 rows=${rows//,/ } protocols=${protocols//,/ }
 
 drive=1GiB large_drive=64GiB size=4GiB writers=2000 names=100000 settle=10s corpus=()
+shards=32 single=1GiB
 if $smoke; then
 	drive=256MiB large_drive=1GiB size=32MiB writers=20 duration=300ms names=500 settle=1s rounds=2 mounts=2
-	corpus=(--files 100)
+	corpus=(--files 100) shards=2 single=32MiB
 fi
 
 # ---- The rows. Each prints one JSON document with a summary.
@@ -86,6 +89,8 @@ row_large() { train --rounds 3 --settle "$settle"; }
 row_cycle() { train --rounds 3 --keep; }
 row_files() { creates --kinds rank --spreads one; }
 row_overwrite() { bench overwrite --duration "$duration"; }
+row_read() { bench read "${corpus[@]}" --shards "$shards" --duration "$duration"; }
+row_single() { bench single --size "$single"; }
 row_creates() { creates --kinds rank --spreads one,shared,many; }
 row_naming() { creates --kinds increasing,random --spreads one,many; }
 row_rename() { creates --kinds rename --spreads one,many; }
@@ -166,6 +171,12 @@ overwrite|separate_writes_per_s|Overwrites/s, a file each
 overwrite|separate_write_messages|Messages for such a write
 overwrite|shared_writes_per_s|Overwrites/s of one file
 overwrite|shared_write_messages|Messages for such a write
+read|samples_mb_per_s|Samples, MB/s
+read|samples_p99_ms|Samples: p99, ms
+read|shards_mb_per_s|Shards, MB/s
+read|shared_mb_per_s|One file for all, MB/s
+single|write_mb_per_s|One client writes, MB/s
+single|read_mb_per_s|One client reads, MB/s
 creates|rank_many_creates_per_s|Files/s, a directory each
 creates|rank_one_creates_per_s|Files/s, one directory|half the reference|. >= $reference / 2
 creates|rank_creates_share|One directory against one each|0.8|. >= 0.8
@@ -346,7 +357,7 @@ take_all() {
 			stop_cluster
 		done
 	done
-	for row in files storms overwrite metadata replace creates naming rename list; do
+	for row in files storms overwrite read single metadata replace creates naming rename list; do
 		chosen $row || continue
 		for protocol in $protocols; do
 			can_take $row || continue
