@@ -27,6 +27,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [read-cost](read-cost.md) | What a byte costs to read at 22+2: scattering, one sender, and why servers do not read drives |
 | [slow-drives](slow-drives.md) | Telling a slow drive from a busy one, and steering round it |
 | [hung-drives](hung-drives.md) | Going on without a hung drive or a dead enclosure within a second |
+| [late-strips](late-strips.md) | A new epoch no longer has every strip in flight sent again, which was most of what a lost enclosure cost a checkpoint |
 | [crawling-disks](crawling-disks.md) | Avoiding an enclosure whose syncs take seconds, without the judge's patience |
 | [a-still-map](a-still-map.md) | Why uneven load changed the map, and a judge that waits for 8 s |
 | [slow-enclosures](slow-enclosures.md) | Telling a slow enclosure from a busy one, and going round it at no cost in redundancy; starved front-ends |
@@ -64,7 +65,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [map](map.md) | A Paxos register on passive witnesses, the policy, and sessions |
 | [change-marks](change-marks.md) | A diff that reads only what has changed, and cannot miss a change |
 | [replication](replication.md) | Copies of a project in any S3 store, and their restore |
-| [import](import.md) | Bringing in a directory or a bucket, with no record of progress; a patch, not yet adopted |
+| [import](import.md) | Bringing in a directory or a bucket, with no record of progress |
 | [history](history.md) | A record of who ran each command, which never stops one |
 | [find](find.md) | Searching a tree in rounds that are sorted by inode |
 | [cuts](cuts.md) | The instant of a snapshot, made with two epochs and no coordinator |
@@ -102,6 +103,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [nursery](nursery.md) | A small PUT in one swap: what it gains with its drain, why batching does not, and the rules that make it safe. Built, and kept as a patch |
 | [work-list](work-list.md) | Upkeep that follows change, and does not wait for the sweep |
 | [jobs](jobs.md) | Work on a whole tree, which all front-ends share |
+| [yielding-to-a-checkpoint](yielding-to-a-checkpoint.md) | Jobs stop for a checkpoint on every session, and how the gates of upkeep at size stand |
 | [fence-lists](fence-lists.md) | A rename fences the busy directories below it, so that their PUTs claim nothing |
 | [held-bytes](held-bytes.md) | A limit on the deleted data that a project's trash, snapshots and open files hold |
 | [usage](usage.md) | What each project uses, derived from its inodes and not counted |
