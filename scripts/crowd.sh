@@ -12,7 +12,7 @@
 #       full           "stall", and then ten more with the cluster 80% full
 #       large          three checkpoints on drives of 64 GiB, and the space they take
 #       cycle          three checkpoints, the reads beside them, and their CPU
-#       files          files of 4 KiB in one directory, and their messages and CPU
+#       files          files of 4 KiB in one directory, twice; messages and CPU of the second
 #       storms         the worst of ten new directories; S3 only
 #       overwrite      synced writes of 4 KiB into a file each, and into one; not S3
 #       read           shuffled samples, streamed shards, and one file for all
@@ -87,7 +87,6 @@ fi
 row_stall() { train --rounds "$rounds" --settle "$settle"; }
 row_large() { train --rounds 3 --settle "$settle"; }
 row_cycle() { train --rounds 3 --keep; }
-row_files() { creates --kinds rank --spreads one; }
 row_overwrite() { bench overwrite --duration "$duration"; }
 row_read() { bench read "${corpus[@]}" --shards "$shards" --duration "$duration"; }
 row_single() { bench single --size "$single"; }
@@ -101,6 +100,12 @@ row_full() {
 	train --rounds "$rounds" --settle "$settle" --fill 0.8 |
 		jq --slurpfile empty "$(result_of stall).json" \
 			'.summary += {worst_to_empty: (.summary.stall_worst_s / ($empty[0].summary.stall_median_s // nan))}'
+}
+
+# A new cluster's first storm is much slower than any later one.
+row_files() {
+	{ creates --kinds rank --spreads one --keep && creates --kinds rank --spreads one; } |
+		jq -s '{summary: (.[1].summary + {first_per_s: .[0].summary.rank_one_creates_per_s}), retries: map(.retries) | add, runs: .}'
 }
 
 row_storms() {
@@ -158,6 +163,7 @@ cycle|save_cpu_s_per_gb|Three checkpoints: CPU of the nodes for a GB, s
 cycle|restore_median_s|Three checkpoints: restore, s
 cycle|delete_median_s|Three checkpoints: delete, s
 cycle|retries|Three checkpoints: requests sent again|none|$runs | max == 0
+files|first_per_s|Files/s in one directory, the first time
 files|rank_one_creates_per_s|Files/s in one directory
 files|rank_one_create_messages|Messages for a file
 files|rank_one_create_cpu_us|CPU for a file, µs
