@@ -69,7 +69,9 @@ type notes struct {
 	sent     sync.WaitGroup // nobody waits for it
 
 	// restless has, by a hash of the address, cells that had changed and had no note when they were last looked up.
-	restless  [1 << swapsBits]atomic.Uint64
+	restless [1 << swapsBits]atomic.Uint64
+	// missed has those that were lately found so. A hot page often rests between two lookups, and changes before the third.
+	missed    hotCells
 	coldDoubt atomic.Int32
 	credit    atomic.Int32 // in lookups
 }
@@ -82,7 +84,7 @@ func (n *notes) isRestless(a Addr) bool { return n.restlessAt(a).Load() == uint6
 func (n *notes) areUnlikely(l *lookup) bool {
 	switch {
 	case l.isWarm:
-		return n.isRestless(l.addr)
+		return n.isRestless(l.addr) || n.missed.has(l.addr)
 	case l.hint != nil && !l.hint.image.isVersion():
 		return true
 	}
@@ -111,6 +113,7 @@ func (n *notes) learn(l *lookup) {
 	switch doubt := n.coldDoubt.Load(); {
 	case l.isWarm && !l.hasProof:
 		n.restlessAt(l.addr).Store(uint64(l.addr) + 1)
+		n.missed.add(l.addr)
 	case l.isWarm && l.isHard:
 		n.restlessAt(l.addr).Store(0)
 	case l.isWarm:

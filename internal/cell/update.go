@@ -74,6 +74,7 @@ func (s *Store) serveUpdates(t *turn[Edit]) (*Page, error) {
 		}
 		if !changed {
 			if k.isCurrent {
+				s.unchanged.add(t.addr)
 				return k.complete, nil
 			}
 			k.complete, k.mustAgree = nil, true
@@ -133,6 +134,7 @@ type knowledge struct {
 
 func (s *Store) knowledgeOf(a Addr) (k knowledge) {
 	k.complete = s.Hint(a)
+	k.mustAgree = s.unchanged.has(a)
 	if hint := k.complete; hint != nil && hint.image.shared(s.session.ID()) {
 		// After a change of configuration, the first member's version would be of no use.
 		k.isShared = hint.config == s.session.Map().Groups[a.Group()].Config

@@ -98,6 +98,7 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [one-copy-lookups](one-copy-lookups.md) | What a lookup needs to read one copy safely, why it must still hear from three enclosures, and what it gains |
 | [hot-pages](hot-pages.md) | Why one page that 80 front-ends write kept only a third of its rate |
 | [pipelined-updates](pipelined-updates.md) | An update of a shared page reads one copy, ahead of time, and does not wait for the last one to be complete |
+| [hot-pages-lose-bets](hot-pages-lose-bets.md) | After a second round trip, a page is read from all its members at once for 50 ms |
 | [stalling-enclosures](stalling-enclosures.md) | What a stuttering enclosure costs small files, and half of that saved |
 | [three-silent-enclosures](three-silent-enclosures.md) | The sessions' word fences a map, in place of five sentinels |
 | [nursery](nursery.md) | A small PUT in one swap: what it gains with its drain, why batching does not, and the rules that make it safe. Built, and kept as a patch |
