@@ -11,3 +11,7 @@ And through mounts, samples waited for seconds, where they took 0.3 s over NFS: 
 
 **The question.** The trace showed that mounts copy the whole save into fresh memory in its first seconds, which takes the clients' cores, and that restores are bound by a window of 12 reads.
 What do pacing the writes, and a window of 48, gain where the clients' hosts withhold the CPU?
+
+## Power cuts on ten machines
+
+**The question.** Does every acked write survive when real machines lose their page caches and their connections at once? Processes that share one kernel cannot show that.
