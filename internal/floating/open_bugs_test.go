@@ -49,3 +49,27 @@ func TestANewConnectionIsOnRecordWhenItsHolderDies(t *testing.T) {
 		})
 	}
 }
+
+// In the control one address of the heir has no S3 client.
+func TestTheSharesAreEvenedAlthoughAllOfAnHeirsAddressesServeS3(t *testing.T) {
+	openbug.OnRequest(t, "THRONG3", `the shares are \[1 3\], want \[2 2\]`)
+	for name, ofS3 := range map[string]int{"control": 2, "all": 3} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newSegment(t, 4)
+				stations := s.start(2)
+				s.after(rebalanced, 2, 2)
+				stations[0].handOver(1)
+				time.Sleep(2 * time.Second)
+				heir := stations[1]
+				if held := heir.addresses(); len(held) != 3 {
+					t.Fatalf("the heir has %v", held)
+				}
+				for _, addr := range heir.addresses()[:ofS3] {
+					heir.host.Track(openConn{local: netip.AddrPortFrom(addr, 9000)})
+				}
+				s.after(5*declineFor, 2, 2)
+			})
+		})
+	}
+}

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"shoal/test/openbug"
 )
 
 // The model is the main job: 25 writers for each front-end send 25 MB each, which takes 10 s if all is even.
@@ -359,6 +361,35 @@ func TestAFrontendWhoseLinkSlowsSheds(t *testing.T) {
 		w.slowThree()
 		w.wantStall(t, 0.75*evenedOut) // A quarter of the work is done.
 	})
+}
+
+// The control has a host for each client.
+func TestAFrontendWhoseLinkSlowsShedsTheClientsOfOneHost(t *testing.T) {
+	openbug.OnRequest(t, "THRONG2", `no writer has moved in \d+s`)
+	for name, isOneHost := range map[string]bool{"control": false, "one host": true} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w *world) {
+				const patience = 10 * time.Second
+				w.addWriters(evenly, 0)
+				for _, writer := range w.writers {
+					writer.ownSpeed = fullSpeed // so that all seem to wait for their clients
+					if isOneHost {
+						writer.host = netip.AddrFrom4([4]byte{10, 2, 0, 1})
+					}
+				}
+				for range 3 * time.Second / step {
+					w.advance()
+				}
+				w.slowThree()
+				for range patience / step {
+					w.advance()
+				}
+				if w.moves == 0 {
+					t.Errorf("no writer has moved in %v", patience)
+				}
+			})
+		})
+	}
 }
 
 func TestAStallOfAllFrontendsShedsNothing(t *testing.T) {

@@ -10,6 +10,7 @@ and another [what users gained up to b52cb85](before-the-first-release.md).
 
 Many of these were fixed in part. The last column names what is left, as [the known issues](../../docs/known-issues.md) list it.
 CREATE1 and RIGHTS1 have no entry, and are told in [that of their design](../design/creates-outside-the-lock.md#trying-to-break-it). So is [RIGHTS2](../design/guessed-listings.md#what-a-second-reader-tried).
+So are [THRONG2 and THRONG3](../design/standing-aside.md#what-another-tester-found), [THRONG4](../design/replication.md#left-open) and [THRONG5](../design/three-silent-enclosures.md#what-is-left).
 
 | Package | Entry | What went wrong | Open as |
 |---|---|---|---|

@@ -88,6 +88,6 @@ One difference is no fault. A restored file can show a hole where its source sho
 
 ## Left open
 
-- A pack stays whole while any of its bytes are in use. A restore that is killed starts again, and so does the copy of one large file. One process does all of a run.
+- A pack stays whole while any of its bytes are in use. A restore that fails or is killed starts again (THRONG4), and so does the copy of one large file. One process does all of a run.
 - A manifest lists the packs that hold live nodes, at 36 bytes each. That can grow by one with each run, until a full copy.
 - A copy is not encrypted, and its checksums find accidents, not forgeries.

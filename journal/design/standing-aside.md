@@ -77,8 +77,9 @@ In one variant whoever gives an address up is frozen at that moment. No write la
 
 Linux 6.1, with mounts that could only come back as behind a hash, was let go once by a front-end that stood aside, and then stayed. Every byte was right.
 
-If each address of an heir has an S3 client, the shares still stay uneven. They are then evened without regard to those clients when a front-end next comes or goes.
-With all its clients on one host, a link at a quarter was sometimes not blamed for a minute.
+If each address of an heir has an S3 client, the shares still stay uneven. They are then evened without regard to those clients when a front-end next comes or goes. That is THRONG3.
+With all its clients on one host, a link at a quarter was sometimes not blamed for a minute. That is THRONG2. The model shows a cause: the waits of up to three hosts are excused,
+for as long as the front-end moves under 70% of its peak rate. That peak fades over 30 s, which takes half a minute from full speed to a quarter. Both have marked tests.
 
 ## Figures
 

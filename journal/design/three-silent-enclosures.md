@@ -27,7 +27,7 @@ A heartbeat has no bytes to spare. The epoch takes the place of the load, so nob
 
 ## What is left
 
-A rack that takes front-ends with it stops the cluster as before. Five sentinels would mend that for three or four enclosures, and the two could be combined.
+A rack that takes front-ends with it stops the cluster as before. That is THRONG5, whose marked test is in `test/restart`. Five sentinels would mend that for three or four enclosures, and the two could be combined.
 Files that were striped over the three cannot be read in any case.
 
 ## How it is checked

@@ -3,8 +3,10 @@ package projects
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +17,8 @@ import (
 	"shoal/internal/fs/schema"
 	"shoal/internal/fsck"
 	"shoal/internal/project"
+	"shoal/internal/replica"
+	"shoal/internal/replica/replicatest"
 	"shoal/internal/txn"
 	"shoal/test/openbug"
 	"shoal/test/stack"
@@ -262,5 +266,37 @@ func TestALongOverwriteLeavesRoomForOtherWriters(t *testing.T) {
 			l.Errorf("a small PUT beside the overwrite: %v", err)
 		}
 		l.Must(overwrite.end())
+	})
+}
+
+func TestARestoreThatHasFailedCarriesOnWhereItWas(t *testing.T) {
+	openbug.OnRequest(t, "THRONG4", `the second try read \d+ packs`)
+	playWithoutUpkeep(t, func(l *lab) {
+		store := new(replicatest.Store)
+		l.Must(l.b.addProject("/p", project.Settings{}))
+		for i := range uint64(100) {
+			l.Must(l.b.write(fmt.Sprint("/p/", i), noise(i, 9000)))
+		}
+		l.Must(errorOf(l.b.replicate(store, replica.Options{Limits: tinyLimits})))
+		// restore counts its reads of packs, of which the store serves only so many.
+		restore := func(to string, served int64) (int64, error) {
+			var reads atomic.Int64
+			store.Intercept(func(_ bool, key string) error {
+				if strings.HasPrefix(key, "packs/") && reads.Add(1) > served {
+					return errStoreIsDown
+				}
+				return nil
+			})
+			_, err := replica.Restore(l.Context(), l.b.FS, store, replica.Choice{Limits: tinyLimits}, to)
+			return reads.Load(), err
+		}
+		whole, err := restore("/whole", math.MaxInt64)
+		l.Must(err)
+		_, err = restore("/restored", whole*9/10)
+		l.expectError("the first try", err, errStoreIsDown)
+		second, err := restore("/restored", math.MaxInt64)
+		if l.Must(err); second > whole*3/4 {
+			l.Errorf("the second try read %d packs, of %d, although the first had read nine tenths", second, whole)
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package restart
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -52,4 +53,33 @@ func TestStatusShowsNoRoomForFilesThatAFullHostRefuses(t *testing.T) {
 			w.Errorf("a create is refused, and status shows room: %+v", *metadata)
 		}
 	})
+}
+
+// In the control only the enclosures fall silent.
+func TestRequestsGoOnAfterThreeEnclosuresAndAFrontEndFallSilentTogether(t *testing.T) {
+	openbug.OnRequest(t, "THRONG5", `only \d+ of \d+ creates have ended`)
+	for name, takesFrontend := range map[string]bool{"control": false, "with a front-end": true} {
+		t.Run(name, func(t *testing.T) {
+			stack.Run(t, clustertest.Options{Seed: 1, Enclosures: 24, Drives: 2}, func(w *stack.World) {
+				const files = 1000
+				f, other := w.Start(), w.Start()
+				if takesFrontend {
+					other.Host.Cut()
+				}
+				for _, e := range w.Enclosures()[21:] {
+					e.Freeze()
+					defer e.Thaw()
+				}
+				ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
+				defer cancel()
+				for i := range files {
+					_, _, err := f.Create(ctx, fs.Caller{}, fs.Root, fmt.Sprint(i), fs.Spec{Kind: fs.Regular})
+					if ctx.Err() != nil {
+						w.Fatalf("only %d of %d creates have ended within a minute", i, files)
+					}
+					w.Must(err)
+				}
+			})
+		})
+	}
 }
