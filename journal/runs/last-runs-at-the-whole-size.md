@@ -15,3 +15,8 @@ What do pacing the writes, and a window of 48, gain where the clients' hosts wit
 ## Power cuts on ten machines
 
 **The question.** Does every acked write survive when real machines lose their page caches and their connections at once? Processes that share one kernel cannot show that.
+
+## The final build, in turn with 25d8cf4e
+
+**The questions.** Over three turns, is the median stall within 1.5 times the limit, and the worst within twice, through each interface? Also with uneven clients, and within 2.5 times with two faults at the peak?
+How many files, lookups and samples a second do 20 and 80 front-ends serve, beside a bare relay?
