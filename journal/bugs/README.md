@@ -30,6 +30,7 @@ So are [THRONG2 and THRONG3](../design/standing-aside.md#what-another-tester-fou
 | `cluster` | [RUDDER5](rudder5-numbers-recur-after-a-restore.md) | After a restore, an open file became another file | RUDDER5 |
 | `cluster` | [TOOL9](tool9-server-leads-to-a-copy.md) | A server that led to a copy of its enclosure split the map, and acked writes were lost | TOOL9 |
 | `cell`, `tree`, `txn` | [LIMIT11](limit11-page-may-go-back.md) | With three drives at fault, a page can go back | LIMIT11 |
+| `cell`, `tree`, `txn` | [THRONG1](throng1-chunk-parted-from-its-receipts.md) | Some writers of a hot chunk starve once a split has parted it from its receipts. It is open | THRONG1 |
 | `stripe` | [LOG35](log35-no-strip-makes-way.md) | A full cluster may not finish its rebuild onto drives that are only just large enough. It is open | LOG35 |
 | `stripe` | [ROOM1](room1-full-hosts-never-clean.md) | Once the hosts are full, scattered deletes do not bring writing back | ROOM1 |
 | `stripe` | [ROOM2](room2-one-full-host-refuses-creates.md) | One full host of four made creates fail at random | ROOM2 |

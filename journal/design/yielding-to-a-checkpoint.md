@@ -97,8 +97,8 @@ Gate 6 is one run of real processes on a quiet machine of 32 cores, with 8 enclo
 
 **The cluster never stops: some front-ends starve.** Every second of the restarts had over 100 writes, and a fair queue would have made each wait 0.3 s. With 32 front-ends on four busy cores and three restarts, the slowest took 2.2 s.
 In virtual time, [the older test](hot-pages.md#the-longest-write) now makes 76 writes a second, and its longest takes 9.0 s.
-Where the starved ones wait was not traced. By reading, a winner goes on from its own fresh version, while a loser sleeps and must read again, and a read that needs all copies to agree is repeated without any pause.
-The cure is turns for one page, in the core of [the cells' protocol](cells.md). That was not tried. The map's protocol was not changed.
+The starved ones wait for intents, after a split has parted a chunk from its receipts: see [THRONG1](../bugs/throng1-chunk-parted-from-its-receipts.md). 25d8cf4e is as slow.
+The map's protocol was not changed.
 
 ## Wrong guesses
 
