@@ -757,6 +757,7 @@ These were fixed, or shown to be [beyond any server](../../docs/promises.md#what
 | [CI1](ci1-seeds-did-not-repeat.md) | A seed of the simulation did not always repeat, so CI failed on unchanged code |
 | [CI2](ci2-a-busy-host.md) | CI failed on a busy host, with code that had passed it |
 | [CI3](ci3-two-tests-failed-by-chance.md) | Two tests failed by chance |
+| [CI4](ci4-a-slow-time-zone.md) | A slow read of the time zone made a seed of the simulation tell another story |
 | [FREEZE1](freeze1-mount-tests-hang-as-a-whole.md) | The tests of the mount could hang as a whole, and Go's time-out with them |
 | [KNOWN13, MOUNT12](known13-the-cut-did-nothing.md) | The fault tests cut no front-end off |
 | [LOG14](log14-first-run-on-a-new-machine.md) | A run of three checkpoints passed its limit of 70 s. It was not seen again |
