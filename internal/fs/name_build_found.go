@@ -84,3 +84,24 @@ func (b *Builder) Retag(dir Ino, tag []byte) error {
 		return nil
 	})
 }
+
+// MakeKey makes a directory a key, as a PUT would, unless it is one.
+func (b *Builder) MakeKey(dir Ino, tag []byte) error {
+	label := Label{Tag: tag}
+	if err := label.check(); err != nil {
+		return err
+	}
+	return Insist(b.ctx, func() error {
+		ctx := b.f.begin(b.ctx, Caller{})
+		return b.f.run(ctx, func(tx *txn.Tx) error {
+			b.f.grow(tx)
+			mergeInode(tx, dir, func(n *schema.Inode) error {
+				if !n.Is(schema.Marked) {
+					b.f.setMark(ctx, n, label)
+				}
+				return nil
+			})
+			return nil
+		})
+	})
+}

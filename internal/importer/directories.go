@@ -117,6 +117,10 @@ func (r *run) adopt(d *directory, name schema.NameIn) error {
 	n, state := noteOn(found), stateOf(&found.Description)
 	isImported := !d.hasNoAttrs && n.place == r.placeOf(d.path)
 	switch {
+	case d.IsKey && !found.IsKey:
+		if err := r.builder.MakeKey(found.Ino, d.Tag); err != nil {
+			return err
+		}
 	case d.hasNoAttrs, isImported && n.version == d.version, !isImported && (d.path == "" || state == d.version):
 	case isImported && (state == n.state || state == d.version): // The second is after a kill between these two steps.
 		if err := r.setAttr(found.Ino, fs.Change{Mode: &d.Mode, UID: &d.UID, GID: &d.GID}); err != nil {

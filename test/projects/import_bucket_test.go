@@ -1,6 +1,7 @@
 package projects
 
 import (
+	"bytes"
 	"context"
 	"crypto/md5"
 	"errors"
@@ -89,6 +90,26 @@ func TestAnImportKeepsAnObjectsMetadataOrLeavesItOut(t *testing.T) {
 		const want = "7 6 750 1500000000250000000 [{Content-Type image/png} {x-amz-meta-mode 104750} {x-amz-meta-mtime 1500000000.25} {x-amz-meta-uid 7}] [{split train}]"
 		if got := fmt.Sprintf("%d %d %o %d %v %v", o.UID, o.GID, o.Mode, o.Mtime, headers, tags); got != want {
 			l.Errorf("the object has %s", got)
+		}
+	})
+}
+
+func TestAnImportCatchesUpWithTheKeyOfADirectoryThatIsThere(t *testing.T) {
+	play(t, func(l *lab) {
+		b := &fakeBucket{objects: contents{"late/f": "1", "own/f": "2"}}
+		l.expectImport(b.source(), 2, 0)
+		l.Must(l.b.put("/in/own/", ""))
+		own := l.labelOf("/in/own", l.attr("/in/own"))
+
+		b.objects["late/"], b.objects["own/"] = "", ""
+		l.expectImport(b.source(), 0, 2)
+		l.Must(l.b.deleteKey("/in/late/f"))
+		o, err := l.b.Head(l.Context(), root, "in", "late/")
+		if emptyMD5 := md5.Sum(nil); err != nil || !bytes.Contains(o.Tag, emptyMD5[:]) {
+			l.Errorf("the new key has the tag %x: %v", o.Tag, err)
+		}
+		if got := l.labelOf("/in/own", l.attr("/in/own")); got != own || own == "" {
+			l.Errorf("a user's key has the label %q, and had %q", got, own)
 		}
 	})
 }
