@@ -113,6 +113,7 @@ CREATE1 and RIGHTS1 have no entry, and are told in [that of their design](../des
 | `fsck` | [LOG25](log25-lost-drives-called-beyond-repair.md) | Data on lost drives was called "damaged beyond repair" | LOG25 |
 | `fsck` | [RUDDER6](rudder6-damaged-paths-unnamed.md) | `fsck` leaves some damaged paths unnamed. It is open | RUDDER6 |
 | `fsck` | [WINCH2](winch2-sound-clones-are-named.md) | fsck names some sound clones of a damaged file. It is open | WINCH2 |
+| `importer` | [Imports](imports-that-succeeded-and-were-wrong.md) | Six ways in which `shoal import` succeeded with a wrong copy, and two gaps in catching up | IMPORT1, IMPORT2 |
 | `deploy` | [EDGE1](edge1-balancer-keeps-lost-clients.md) | Behind the shipped HAProxy, a request that its client gave up destroyed newer objects | EDGE1 |
 
 ## Closed
@@ -721,7 +722,6 @@ These were fixed, or shown to be [beyond any server](../../docs/promises.md#what
 | [SIZE4, OPS7](size4-smaller-replacement-drive.md) | A replacement that was smaller than the failed drive was never rebuilt |
 | [SPOUT1](spout1-stalled-log.md) | A node hung while nobody read its log |
 | [TOOL5](tool5-upgrade-loop.md) | The documented upgrade loop passed an enclosure that did not start, and took out the next |
-| [Imports](imports-that-succeeded-and-were-wrong.md) | Five ways in which `shoal import` succeeded with a wrong copy |
 
 ### `deploy`, the examples and the backup recipes
 
