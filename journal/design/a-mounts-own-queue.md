@@ -37,6 +37,21 @@ These are from `test/shaped/run.py` with 16 front-ends and four mounts, edited t
 | 1.2 | 166; 1 | 18.5; 15.2 |
 | 2.5 | 82; 2 | 16.0; 15.0 |
 
+## What it costs when a front-end does fail
+
+Ten front-ends served two mounts, one of each build, behind one link of 10 MB/s that their streams kept full. Twelve threads in each called `stat`. Four front-ends failed in turn: frozen, cut off, killed and frozen.
+Each row is one run, on a busy machine.
+
+| The link's buffer, s | Streams | Slowest `stat` in the four faults, s: before; now | With no fault |
+|---|---|---|---|
+| 0.05 | Read | 1.0; 1.1 | 0.4; 0.5 |
+| 0.5 | Read | 2.6; 2.4 | 1.6; 1.7 |
+| 0.5 | Written | 1.8; 2.6 | 1.3; 1.3 |
+| 2.5 | Read | 3.2; 4.7 | 1.6; 1.8 |
+| 2.5 | Written | 1.7; 1.4 | 2.0; 1.5 |
+
+So a full link with a short queue costs nothing, and a long queue up to a second and a half more. The new mount held a lock throughout, and kept it.
+
 ## What is left
 
 - It has not been measured on many machines. With the window of 12, it can spare the worst machine there only 2% of its reads. That machine's restore still takes as long as its CPU needs.
