@@ -11,3 +11,12 @@ And through mounts, samples waited for seconds, where they took 0.3 s over NFS: 
 
 **The question.** The trace showed that mounts copy the whole save into fresh memory in its first seconds, which takes the clients' cores, and that restores are bound by a window of 12 reads.
 What do pacing the writes, and a window of 48, gain where the clients' hosts withhold the CPU?
+
+## Power cuts on ten machines
+
+**The question.** Does every acked write survive when real machines lose their page caches and their connections at once? Processes that share one kernel cannot show that.
+
+## The final build, in turn with 25d8cf4e
+
+**The questions.** Over three turns, is the median stall within 1.5 times the limit, and the worst within twice, through each interface? Also with uneven clients, and within 2.5 times with two faults at the peak?
+How many files, lookups and samples a second do 20 and 80 front-ends serve, beside a bare relay?
