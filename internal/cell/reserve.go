@@ -52,6 +52,9 @@ func (h *header) isReservation() bool { return h.config() == 0 && !h.blank() }
 // takeovers counts the reservations that this one has replaced, up to maxGraceDoublings.
 func (h *header) takeovers() uint8 { return h[12] }
 
+// nonce is that of a reservation.
+func (h *header) nonce() uint64 { return binary.LittleEndian.Uint64(h[12:]) >> 8 }
+
 func (s *Store) newReservation(g group, counter uint64, takeovers uint8) *header {
 	h := new(header)
 	binary.LittleEndian.PutUint64(h[0:], counter)
@@ -127,8 +130,7 @@ func (s *Store) reserveEmpty(g group, replicas []replica) error {
 				return err
 			}
 		}
-		grace := reservationGrace << (takeovers - 1)
-		time.Sleep(grace + time.Duration(s.session.Random()%uint64(grace)))
+		s.giveGrace(g, replicas, takeovers)
 	}
 	if err := s.reserve(g, replicas, s.newReservation(g, counter, takeovers), replica.lacksVersion); err != nil {
 		return err
@@ -139,6 +141,24 @@ func (s *Store) reserveEmpty(g group, replicas []replica) error {
 		s.session.ReportRot(g.m, drive)
 	}
 	return nil
+}
+
+// giveGrace leaves the replicas' reservations to their makers for a while, unless the session has done so already.
+// A grace may outlast the epoch, and the attempt then fails. If the next one waited again, none might ever end.
+func (s *Store) giveGrace(g group, replicas []replica, takeovers uint8) {
+	var nonces uint64
+	for _, r := range replicas {
+		if r.reserved() {
+			nonces += r.stored.nonce()
+		}
+	}
+	outwaited := &s.outwaited[g.addr.hash()>>(64-outwaitedBits)]
+	if outwaited.Load() == nonces {
+		return
+	}
+	grace := reservationGrace << (takeovers - 1)
+	time.Sleep(grace + time.Duration(s.session.Random()%uint64(grace)))
+	outwaited.Store(nonces)
 }
 
 // aboveForgotten returns a counter above any that a member without a version can have
