@@ -58,12 +58,7 @@ func TestALateStripIsNotAckedIfItsZoneIsSeizedMeanwhile(t *testing.T) {
 		owner, other := r.join(), r.join()
 		seg, before := owner.segmentOf(owner.create(100*kib)), owner.session.Map()
 		r.must(other.session.Renew(other.session.Map()))
-		op := seg.strips[0].write(before, bulk, appending, seg.rows-1, make([]byte, fabric.BulkBlock))
-		op.MayLandLate = true
-		landed := owner.host.PauseAfter(isStrip)
-		acked := start(func() error { return owner.doAll(r.ctx, before, []cluster.Op{op}) })
-		<-landed
-		time.Sleep(100 * time.Millisecond)
+		acked := landLate(owner, seg, before)
 		r.must(other.seize(r.ctx, other.session.Map(), seg.id, seg.places(), mending))
 		owner.host.Resume()
 		if err := <-acked; !errors.Is(err, fabric.ErrMismatch) {
@@ -93,4 +88,49 @@ func TestTheLateStripsOfAnEvictedOwnerDoNoHarm(t *testing.T) {
 			})
 		})
 	}
+}
+
+// landLate has a strip land late, and pauses its owner before it has compared the word again.
+func landLate(owner *frontEnd, seg *segment, before *cluster.Map) (acked <-chan error) {
+	op := seg.strips[0].write(before, bulk, appending, seg.rows-1, make([]byte, fabric.BulkBlock))
+	op.MayLandLate = true
+	landed := owner.host.PauseAfter(isStrip)
+	acked = start(func() error { return owner.doAll(owner.rig.ctx, before, []cluster.Op{op}) })
+	<-landed
+	time.Sleep(100 * time.Millisecond)
+	return acked
+}
+
+// The copy has the same word and the same epoch, and lacks only the strip.
+func TestALateStripIsNotAckedByAnOldCopyOfItsDrive(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		owner, other := r.join(), r.join()
+		seg, before := owner.segmentOf(owner.create(100*kib)), owner.session.Map()
+		r.must(other.session.Renew(other.session.Map()))
+		drive := other.drive(seg.strips[0].drive)
+		copied := drive.Snapshot()
+		acked := landLate(owner, seg, before)
+		drive.RollBack(copied)
+		r.must(other.session.Reconcile(r.ctx))
+		owner.host.Resume()
+		if err := <-acked; !errors.Is(err, fabric.ErrIncarnation) {
+			r.Errorf("the write ended with %v", err)
+		}
+	})
+}
+
+// The strip has left its backlog, so its stripe cannot become overdue.
+func TestALateStripDoesNotWaitForADiskThatHangsBeforeItsComparison(t *testing.T) {
+	scenario(t, clustertest.Options{}, func(r *rig) {
+		owner, other := r.join(), r.join()
+		seg, before := owner.segmentOf(owner.create(100*kib)), owner.session.Map()
+		r.must(other.session.Renew(other.session.Map()))
+		acked := landLate(owner, seg, before)
+		other.drive(seg.strips[0].drive).Hang(time.Minute, true)
+		began := time.Now()
+		owner.host.Resume()
+		if err := <-acked; err == nil || time.Since(began) > 3*time.Second {
+			r.Errorf("the write ended after %v, with %v", time.Since(began), err)
+		}
+	})
 }
