@@ -12,9 +12,11 @@
 #       full           "stall", and then ten more with the cluster 80% full
 #       large          three checkpoints on drives of 64 GiB, and the space they take
 #       cycle          three checkpoints, the reads beside them, and their CPU
-#       files          files of 4 KiB in one directory, and their messages and CPU
+#       files          files of 4 KiB in one directory, twice; messages and CPU of the second
 #       storms         the worst of ten new directories; S3 only
 #       overwrite      synced writes of 4 KiB into a file each, and into one; not S3
+#       read           shuffled samples, streamed shards, and one file for all
+#       single         one client writes 1 GiB, and reads it back
 #       creates        files of 4 KiB in one directory, in 128, and in one each
 #       naming         the same in one directory, with increasing and random names
 #       rename         the same by write-then-rename; not S3
@@ -74,9 +76,10 @@ done
 rows=${rows//,/ } protocols=${protocols//,/ }
 
 drive=1GiB large_drive=64GiB size=4GiB writers=2000 names=100000 settle=10s corpus=()
+shards=32 single=1GiB
 if $smoke; then
 	drive=256MiB large_drive=1GiB size=32MiB writers=20 duration=300ms names=500 settle=1s rounds=2 mounts=2
-	corpus=(--files 100)
+	corpus=(--files 100) shards=2 single=32MiB
 fi
 
 # ---- The rows. Each prints one JSON document with a summary.
@@ -84,8 +87,9 @@ fi
 row_stall() { train --rounds "$rounds" --settle "$settle"; }
 row_large() { train --rounds 3 --settle "$settle"; }
 row_cycle() { train --rounds 3 --keep; }
-row_files() { creates --kinds rank --spreads one; }
 row_overwrite() { bench overwrite --duration "$duration"; }
+row_read() { bench read "${corpus[@]}" --shards "$shards" --duration "$duration"; }
+row_single() { bench single --size "$single"; }
 row_creates() { creates --kinds rank --spreads one,shared,many; }
 row_naming() { creates --kinds increasing,random --spreads one,many; }
 row_rename() { creates --kinds rename --spreads one,many; }
@@ -96,6 +100,12 @@ row_full() {
 	train --rounds "$rounds" --settle "$settle" --fill 0.8 |
 		jq --slurpfile empty "$(result_of stall).json" \
 			'.summary += {worst_to_empty: (.summary.stall_worst_s / ($empty[0].summary.stall_median_s // nan))}'
+}
+
+# A new cluster's first storm is much slower than any later one.
+row_files() {
+	{ creates --kinds rank --spreads one --keep && creates --kinds rank --spreads one; } |
+		jq -s '{summary: (.[1].summary + {first_per_s: .[0].summary.rank_one_creates_per_s}), retries: map(.retries) | add, runs: .}'
 }
 
 row_storms() {
@@ -153,6 +163,7 @@ cycle|save_cpu_s_per_gb|Three checkpoints: CPU of the nodes for a GB, s
 cycle|restore_median_s|Three checkpoints: restore, s
 cycle|delete_median_s|Three checkpoints: delete, s
 cycle|retries|Three checkpoints: requests sent again|none|$runs | max == 0
+files|first_per_s|Files/s in one directory, the first time
 files|rank_one_creates_per_s|Files/s in one directory
 files|rank_one_create_messages|Messages for a file
 files|rank_one_create_cpu_us|CPU for a file, µs
@@ -166,6 +177,12 @@ overwrite|separate_writes_per_s|Overwrites/s, a file each
 overwrite|separate_write_messages|Messages for such a write
 overwrite|shared_writes_per_s|Overwrites/s of one file
 overwrite|shared_write_messages|Messages for such a write
+read|samples_mb_per_s|Samples, MB/s
+read|samples_p99_ms|Samples: p99, ms
+read|shards_mb_per_s|Shards, MB/s
+read|shared_mb_per_s|One file for all, MB/s
+single|write_mb_per_s|One client writes, MB/s
+single|read_mb_per_s|One client reads, MB/s
 creates|rank_many_creates_per_s|Files/s, a directory each
 creates|rank_one_creates_per_s|Files/s, one directory|half the reference|. >= $reference / 2
 creates|rank_creates_share|One directory against one each|0.8|. >= 0.8
@@ -346,7 +363,7 @@ take_all() {
 			stop_cluster
 		done
 	done
-	for row in files storms overwrite metadata replace creates naming rename list; do
+	for row in files storms overwrite read single metadata replace creates naming rename list; do
 		chosen $row || continue
 		for protocol in $protocols; do
 			can_take $row || continue

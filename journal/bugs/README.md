@@ -32,6 +32,7 @@ CREATE1 and RIGHTS1 have no entry, and are told in [that of their design](../des
 | `stripe` | [LOG35](log35-no-strip-makes-way.md) | A full cluster may not finish its rebuild onto drives that are only just large enough. It is open | LOG35 |
 | `stripe` | [ROOM1](room1-full-hosts-never-clean.md) | Once the hosts are full, scattered deletes do not bring writing back | ROOM1 |
 | `stripe` | [ROOM2](room2-one-full-host-refuses-creates.md) | One full host of four made creates fail at random | ROOM2 |
+| `fs` | [DIFF2](diff2-mtime-runs-on.md) | A diff misses a file whose mtime has run on after its last write. It is open | DIFF2 |
 | `fs` | [DORY1](dory1-copy-onto-an-unrelated-link.md) | A copy of a busy source onto a link to another file was always refused | DORY1 |
 | `fs` | [FS15, SEC9](fs15-download-newer-than-its-etag.md) | A download could have newer bytes than its ETag | FS15 |
 | `fs` | [KNOWN1, AUDIT1](known1-grace-of-a-held-request.md) | A woken front-end overwrote whatever was sent within 350 ms after the request that it held | KNOWN1 |
@@ -399,6 +400,8 @@ These were fixed, or shown to be [beyond any server](../../docs/promises.md#what
 
 | ID | What went wrong |
 |---|---|
+| [TALLY1](tally1-change-during-a-slow-count.md) | A project's usage stayed wrong after a slow round of counts |
+| [TALLY2](tally2-adoption-is-not-resumed.md) | A project stayed "counting" for as long as front-ends kept dying |
 | [ADMIN4](admin4-file-leaves-its-project.md) | A file stopped counting when its name outside the project was renamed |
 | [ADMIN7](admin7-upload-before-its-project.md) | An upload that was begun before `project add` had no quota |
 | [AUDIT10](audit10-link-during-adoption.md) | While `project add` ran, a hard link within the tree failed with EXDEV |
@@ -718,6 +721,7 @@ These were fixed, or shown to be [beyond any server](../../docs/promises.md#what
 | [SIZE4, OPS7](size4-smaller-replacement-drive.md) | A replacement that was smaller than the failed drive was never rebuilt |
 | [SPOUT1](spout1-stalled-log.md) | A node hung while nobody read its log |
 | [TOOL5](tool5-upgrade-loop.md) | The documented upgrade loop passed an enclosure that did not start, and took out the next |
+| [Imports](imports-that-succeeded-and-were-wrong.md) | Five ways in which `shoal import` succeeded with a wrong copy |
 
 ### `deploy`, the examples and the backup recipes
 

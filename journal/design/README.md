@@ -98,11 +98,13 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [one-copy-lookups](one-copy-lookups.md) | What a lookup needs to read one copy safely, why it must still hear from three enclosures, and what it gains |
 | [hot-pages](hot-pages.md) | Why one page that 80 front-ends write kept only a third of its rate |
 | [pipelined-updates](pipelined-updates.md) | An update of a shared page reads one copy, ahead of time, and does not wait for the last one to be complete |
+| [hot-pages-lose-bets](hot-pages-lose-bets.md) | After a second round trip, a page is read from all its members at once for 50 ms |
 | [stalling-enclosures](stalling-enclosures.md) | What a stuttering enclosure costs small files, and half of that saved |
 | [three-silent-enclosures](three-silent-enclosures.md) | The sessions' word fences a map, in place of five sentinels |
 | [nursery](nursery.md) | A small PUT in one swap: what it gains with its drain, why batching does not, and the rules that make it safe. Built, and kept as a patch |
 | [work-list](work-list.md) | Upkeep that follows change, and does not wait for the sweep |
 | [jobs](jobs.md) | Work on a whole tree, which all front-ends share |
+| [yielding-to-a-checkpoint](yielding-to-a-checkpoint.md) | Jobs stop for a checkpoint on every session, and how the gates of upkeep at size stand |
 | [fence-lists](fence-lists.md) | A rename fences the busy directories below it, so that their PUTs claim nothing |
 | [held-bytes](held-bytes.md) | A limit on the deleted data that a project's trash, snapshots and open files hold |
 | [usage](usage.md) | What each project uses, derived from its inodes and not counted |
@@ -139,6 +141,8 @@ has replaced it. A † marks a rule with which that plan closed a known hole, an
 | [one-question-for-a-path](one-question-for-a-path.md) | How a mount asks once for a whole path, with no clock and no old answer |
 | [creates-outside-the-lock](creates-outside-the-lock.md) | How a mount's threads change one directory side by side |
 | [cost-of-a-request](cost-of-a-request.md) | Where a mount's CPU went, and why it has a loop of its own and few processors |
+| [samples-beside-a-save](samples-beside-a-save.md) | Why a mount's samples waited for seconds during a save, and how far its writers may run ahead |
+| [a-mounts-own-queue](a-mounts-own-queue.md) | Why a wider window made restores collapse, and when a silent front-end gets longer |
 | [cliffs-of-the-mount](cliffs-of-the-mount.md) | Work whose cost on a mount grew with something that should not matter |
 | [small-files-on-the-mount](small-files-on-the-mount.md) | The fewest calls that keep a mount current, and choosing a front-end by lane |
 | [mount](mount.md) | A native client: what it keeps, and when a change may go to another front-end |
