@@ -29,6 +29,7 @@ CREATE1 and RIGHTS1 have no entry, and are told in [that of their design](../des
 | `cluster` | [RUDDER5](rudder5-numbers-recur-after-a-restore.md) | After a restore, an open file became another file | RUDDER5 |
 | `cluster` | [TOOL9](tool9-server-leads-to-a-copy.md) | A server that led to a copy of its enclosure split the map, and acked writes were lost | TOOL9 |
 | `cell`, `tree`, `txn` | [LIMIT11](limit11-page-may-go-back.md) | With three drives at fault, a page can go back | LIMIT11 |
+| `cell`, `tree`, `txn` | [EPOCH1](epoch1-epochs-starve-a-page.md) | Epochs that followed each other closely kept a page from getting its copy | EPOCH1 |
 | `stripe` | [LOG35](log35-no-strip-makes-way.md) | A full cluster may not finish its rebuild onto drives that are only just large enough. It is open | LOG35 |
 | `stripe` | [ROOM1](room1-full-hosts-never-clean.md) | Once the hosts are full, scattered deletes do not bring writing back | ROOM1 |
 | `stripe` | [ROOM2](room2-one-full-host-refuses-creates.md) | One full host of four made creates fail at random | ROOM2 |

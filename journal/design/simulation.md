@@ -201,6 +201,7 @@ These rules came later, and have no count of seeds. [A model check](cell-model.m
 | and only if the reservation was sent once | `AReservationThatWasResentIsNotBuiltOn` |
 | A reservation is above what its member can have forgotten | `AReissueIsAboveABidThatAMemberHasForgotten` |
 | The wait for another's reservation doubles | `ACrowdFillsAnEmptyMemberOnSlowDrives` |
+| and is not repeated for the same reservation | `AnEmptyMemberIsFilledAlthoughEachGraceOutlastsItsEpoch` |
 | A page of zeros is rot | `AZeroedCopyMakesItsDriveSuspect` |
 | **The tree** | |
 | `Raise` returns the leaf that it raised | fs: `SafetyRmdirAndCreateDoNotBothSucceedAcrossAMerge` |
