@@ -179,9 +179,7 @@ func (h *history) hurtDrives() (undo func()) {
 }
 
 // TestRandomFaultsWhileEpochsPass has many strips land late. It runs a quarter of the seeds.
-//
-// An epoch lasts only about four round trips, in which a page may fail to get a new copy. Its stripe
-// would then keep the epochs coming for ever. So they rest for a fifth of the time.
+// Epochs keep coming for as long as a stripe is in flight, and each lasts only about four round trips.
 func TestRandomFaultsWhileEpochsPass(t *testing.T) {
 	const flight = 20 * time.Millisecond
 	for seed := range uint64(*seeds / defaultSeeds) {
@@ -189,11 +187,10 @@ func TestRandomFaultsWhileEpochsPass(t *testing.T) {
 			scenario(t, clustertest.Options{Seed: seed, Enclosures: 4 + int(seed%2)}, func(r *rig) {
 				renewer := r.join().session
 				r.upkeep.Go(func() {
-					for began := time.Now(); pace.Sleep(r.ctx, flight/2) == nil; {
-						isResting := time.Since(began)%(10*time.Second) >= 8*time.Second
+					for pace.Sleep(r.ctx, flight/2) == nil {
 						for _, f := range r.all()[1:] {
 							f.host.Delay(flight, 0)
-							if !isResting && f.hasStripesInFlight() && renewer.Random()%8 == 0 {
+							if f.hasStripesInFlight() && renewer.Random()%8 == 0 {
 								_ = renewer.Renew(renewer.Map()) // A fault may prevent it.
 							}
 						}

@@ -62,8 +62,26 @@ So this explains about 3 s of the 8 that the first run lost. Its freeze struck t
 
 Each rule has a scenario in `generation_test.go`, and the fabric's contract holds both enclosures to the same one. `TestRandomFaultsWhileEpochsPass` has about 300 strips land late in each history.
 
-Its first form began epochs for as long as a stripe was in flight, and 2 seeds of 100 never ended. A page that lacked a copy could not get one while an epoch lasted four round trips, and its stripe kept the epochs coming.
-That happened with late strips switched off too, and ended as soon as the epochs paused. They now rest for a fifth of the time.
+It begins epochs for as long as a stripe is in flight, and at first 2 seeds of 100 never ended, also with late strips switched off. For a while the epochs were made to rest, which hid a real bug:
+[a mender's wait outlasted every epoch](../bugs/epoch1-epochs-starve-a-page.md). With no rest, 3 of 80 seeds starved before that was fixed, and none in two runs of them afterwards. So the rest is gone.
+
+## Trying to break it
+
+A second reader found no loss and no wrong answer. Menders, moves and new claims all change the word before they rely on a zone. Eviction relies on the epoch only to stop a publish, which is a write to Fast.
+Nothing else writes to Bulk, or discards it.
+
+On real processes, an edited build began an epoch under a stripe every 0.6 s, and often put off the comparison.
+
+| Faults | Late landings | Operations checked | Wrong |
+|---|---|---|---|
+| 11 power cuts, and then two drives emptied | 15,564 | 55,608 | 0 |
+| A storm, and most of a second one | 16,421 | 36,751, of the first | 0 |
+| Servers and enclosures of 25d8cf4e in every mix, while servers and front-ends are frozen for up to 15 s | 1,135 | 50,566 | 0 |
+
+- **The simulation hardly guards this.** It has about one late landing in an ordinary seed, and five in one with old copies. With the second comparison taken out, 60 seeds of each sort passed. Four scenarios fail then.
+- **The check of the incarnation matters more than it did,** since an old copy can have the word and the epoch, and lack only the strip. `ALateStripIsNotAckedByAnOldCopyOfItsDrive` fails without it.
+- **A strip that has landed cannot become overdue.** If its disk hangs before the comparison, the stripe waits until the map takes the drive out of use. That is soon only with the feature `hung-drives`.
+- **A resent strip's first copy can now land after any number of epochs,** over rows that were acked. It has the same bytes.
 
 ## What stands in the way
 
