@@ -3,6 +3,7 @@ package fs_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -198,4 +199,32 @@ func TestALeasedDirectoryIsRenamedFromANameThatHasOftenChanged(t *testing.T) {
 		s.Must(err)
 		s.expect("p/ p/new/")
 	})
+}
+
+// A refusal is confirmed by asking its edit again if the inode has changed, and that must not count as contention.
+func TestALeasedDirectoryIsChangedWhileItsInodeKeepsBeingRewritten(t *testing.T) {
+	for gap := 100 * time.Microsecond; gap <= 500*time.Microsecond; gap += 100 * time.Microsecond {
+		t.Run(fmt.Sprint(gap), func(t *testing.T) {
+			play(t, func(s *scene) {
+				s.build("d/")
+				s.do(s.create("d/file"))
+				s.scatter()
+				time.Sleep(5 * time.Second)
+				dir, unlink := s.ino("d"), insisting(s.remove("d/file"))
+				if !s.getsLease(dir) {
+					s.Fatal("the directory is not leased")
+				}
+				unlinked := make(chan error, 1)
+				time.AfterFunc(5*time.Millisecond, func() { unlinked <- unlink(s.b, s.caller()) })
+				for began := time.Now(); len(unlinked) == 0; time.Sleep(gap) {
+					if time.Since(began) > time.Second {
+						s.Error("the unlink does not end")
+						break
+					}
+					s.Must(s.b.LimitLease(s.Context(), dir, time.Hour))
+				}
+				s.Must(<-unlinked)
+			})
+		})
+	}
 }

@@ -46,6 +46,11 @@ To require the same value would be stricter, but could starve on a busy record. 
 A directory's edit counts its calls, and gives way at the third. The watch made that call, and so got another error than `dirIsLeased`, in every attempt.
 Now the edit is asked again only if the record has changed.
 
+**That narrowed the hang, and left its cause.** Beside a loop that rewrote a leased directory's inode every 0.3 ms, in virtual time, an unlink waited until the loop ended, after 2 s. Before the errors were compared it took 33 ms.
+No known workload rewrites a leased inode in every round trip: path leases and terms are renewed about once a second, or less often.
+A leased directory's edit now never gives way, since the lease refuses it anyway. Eight kinds of change then took 31 to 42 ms, at each of eight rates of rewriting.
+By reading, no other edit refuses by the count of its calls, and no refusal's words vary with the record's value. The test is `ALeasedDirectoryIsChangedWhileItsInodeKeepsBeingRewritten`.
+
 What is left: a refusal of an absent record is one more absence. With a second in another leaf, the transaction ends only once one of the two leaves rests for a round trip.
 Beside eight writers on those leaves that took one or two attempts.
 
