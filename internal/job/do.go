@@ -21,8 +21,9 @@ var errBegunByAnother = errors.New("another session has begun the job")
 // A job that is not attended goes on when ctx ends, or the session. So that it comes to an end
 // and is acted on, some session must call Do again. Two callers may each work on it for a slice before they meet.
 func (b *Board) Do(ctx context.Context, j Job) (Result, error) {
-	ctx = pace.WithHeadStart(ctx)
 	w := b.newWorker(ctx)
+	w.isPart = pace.HasHeadStart(ctx)
+	ctx = pace.WithHeadStart(ctx)
 	if j.IsAlone {
 		p := &piece{cursor: j.Start}
 		_, err := w.begin(ctx, &j, p, nil)

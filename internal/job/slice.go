@@ -60,6 +60,10 @@ func (s *Slice) isOver() bool {
 	return s.hasFailed.Load() || (time.Since(s.began) >= sliceTime && !s.isAlone && s.maySave())
 }
 
+// mustEnd reports whether the slice goes on through a checkpoint. A job's first does,
+// since nobody can list the job or cancel it until that has ended. A part of some other work gets no such start.
+func (s *Slice) mustEnd() bool { return s.header == nil && !s.isPart && !s.isAlone && s.maySave() }
+
 // work advances a piece until it is done, or the slice is over. Even after an error, the piece says what is left.
 func (s *Slice) work(ctx context.Context, p *piece) error {
 	s.began = time.Now()
@@ -154,8 +158,10 @@ func Each[T any](ctx context.Context, s *Slice, items []T, cost Cost, do func(T)
 // Paying calls do, once no checkpoint is being saved. If clients have been waiting meanwhile, it then waits until the budget allows for the cost.
 func (s *Slice) Paying(ctx context.Context, cost Cost, do func() error) error {
 	clients := s.db.Foreground()
-	if err := clients.YieldToRush(ctx); err != nil {
-		return err
+	if !s.mustEnd() {
+		if err := clients.YieldToRush(ctx); err != nil {
+			return err
+		}
 	}
 	mark := clients.Mark()
 	err := do()

@@ -29,6 +29,7 @@ const (
 // A worker is one call of Do or Serve.
 type worker struct {
 	*Board
+	isPart     bool // of some work that has had its own head start
 	budget     *budget
 	helpers    *semaphore.Weighted
 	turn       *semaphore.Weighted // of one, to begin operations

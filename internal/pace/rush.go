@@ -127,11 +127,14 @@ type headStartKey struct{}
 // WithHeadStart returns a context for some work that begins now, and may be small. At first that does not yield.
 // A part of such work gets no second head start.
 func WithHeadStart(ctx context.Context) context.Context {
-	if ctx.Value(headStartKey{}) != nil {
+	if HasHeadStart(ctx) {
 		return ctx
 	}
 	return context.WithValue(ctx, headStartKey{}, time.Now().Add(headStart))
 }
+
+// HasHeadStart reports whether ctx comes from WithHeadStart, however long ago.
+func HasHeadStart(ctx context.Context) bool { return ctx.Value(headStartKey{}) != nil }
 
 // MustYield reports whether work that can wait should do so now.
 func (f *Foreground) MustYield(ctx context.Context) bool {

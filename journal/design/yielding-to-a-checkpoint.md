@@ -23,6 +23,7 @@ The rejected designs lost on reasoning, unless a figure is given.
 | How is starving ruled out? | One number: the time yielded, less the time without a rush, up to 30 s | A limit for each rush. One calm second would renew it. A trickle during a rush would leave the reapers behind under steady deletes |
 | With what does a front-end begin? | No patience | All of it, as at first. Front-ends that kept restarting under load would never have worked |
 | Small jobs? | Their first second is free | Otherwise `rm -r` of three files, or a pod's clone, could wait for 30 s |
+| A job that begins during a checkpoint? | It ends its first slice, and so gets its records | Stopping it after exactly a second, as at first. It was then not listed, and could not be cancelled, for 30 s. That still holds for the reading of data by `fsck`, which has had its free second |
 | While room is short? | Nothing stops | The checkpoint may be waiting for that very room |
 | While a removal frees room that may be needed? | Nothing stops either: [below](#the-room-that-the-checkpoint-needs) | |
 

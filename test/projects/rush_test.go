@@ -146,6 +146,25 @@ func TestARemovalStopsForACheckpointUnlessClientsMayDependOnIt(t *testing.T) {
 	}
 }
 
+func TestAJobThatHasStoppedForACheckpointIsListedAndCanBeCancelled(t *testing.T) {
+	testtier.Long(t)
+	playBig(t, 0, func(l *bigLab) {
+		l.Must(l.tool.addProject("/p", project.Settings{}))
+		time.Sleep(pace.MaxYield) // The front-ends gain their patience.
+		l.beginEndlessRush()
+		time.Sleep(2 * time.Second)
+		began := time.Now()
+		l.Must(l.removeTree())
+		id := l.awaitJob(fs.RemovalJob, isRunning).ID
+		time.Sleep(2 * time.Second)
+		l.Must(errorOf(l.tool.Jobs().Cancel(l.Context(), id)))
+		l.Within(time.Minute, func() error { return errorOf(l.b.find("/p/t")) })
+		if took := time.Since(began); took > pace.MaxYield*2/3 {
+			l.Errorf("the rest of the tree came back only after %v", took)
+		}
+	})
+}
+
 // fillHalf uses a little over half of the flash, and waits until that no longer counts as sudden.
 func (l *lab) fillHalf() {
 	data := strings.Repeat("x", 1<<20)
