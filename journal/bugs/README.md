@@ -399,7 +399,7 @@ These were fixed, or shown to be [beyond any server](../../docs/promises.md#what
 
 | ID | What went wrong |
 |---|---|
-| [TALLY1](tally1-change-during-a-slow-count.md) | A project's usage stayed wrong after a slow round of counts |
+| [TALLY3](tally3-change-during-a-slow-count.md) | A project's usage stayed wrong after a slow round of counts |
 | [TALLY2](tally2-adoption-is-not-resumed.md) | A project stayed "counting" for as long as front-ends kept dying |
 | [ADMIN4](admin4-file-leaves-its-project.md) | A file stopped counting when its name outside the project was renamed |
 | [ADMIN7](admin7-upload-before-its-project.md) | An upload that was begun before `project add` had no quota |

@@ -1,4 +1,4 @@
-# TALLY1: a project's usage stayed wrong after a slow round of counts
+# TALLY3: a project's usage stayed wrong after a slow round of counts
 
 **How it showed.** `TestRatesOfJobs`, with one front-end and 120,000 files, ended in `fsck`'s verdict "damaged". Six tallies counted up to four files each that lifecycle had deleted.
 No file was harmed, but `du` and the quota were wrong until the range next changed, or `fsck --repair` ran.
