@@ -32,6 +32,7 @@ CREATE1 and RIGHTS1 have no entry, and are told in [that of their design](../des
 | `stripe` | [LOG35](log35-no-strip-makes-way.md) | A full cluster may not finish its rebuild onto drives that are only just large enough. It is open | LOG35 |
 | `stripe` | [ROOM1](room1-full-hosts-never-clean.md) | Once the hosts are full, scattered deletes do not bring writing back | ROOM1 |
 | `stripe` | [ROOM2](room2-one-full-host-refuses-creates.md) | One full host of four made creates fail at random | ROOM2 |
+| `fs` | [DIFF2](diff2-mtime-runs-on.md) | A diff misses a file whose mtime has run on after its last write. It is open | DIFF2 |
 | `fs` | [DORY1](dory1-copy-onto-an-unrelated-link.md) | A copy of a busy source onto a link to another file was always refused | DORY1 |
 | `fs` | [FS15, SEC9](fs15-download-newer-than-its-etag.md) | A download could have newer bytes than its ETag | FS15 |
 | `fs` | [KNOWN1, AUDIT1](known1-grace-of-a-held-request.md) | A woken front-end overwrote whatever was sent within 350 ms after the request that it held | KNOWN1 |
@@ -756,6 +757,7 @@ These were fixed, or shown to be [beyond any server](../../docs/promises.md#what
 | [CI1](ci1-seeds-did-not-repeat.md) | A seed of the simulation did not always repeat, so CI failed on unchanged code |
 | [CI2](ci2-a-busy-host.md) | CI failed on a busy host, with code that had passed it |
 | [CI3](ci3-two-tests-failed-by-chance.md) | Two tests failed by chance |
+| [CI4](ci4-a-slow-time-zone.md) | A slow read of the time zone made a seed of the simulation tell another story |
 | [FREEZE1](freeze1-mount-tests-hang-as-a-whole.md) | The tests of the mount could hang as a whole, and Go's time-out with them |
 | [KNOWN13, MOUNT12](known13-the-cut-did-nothing.md) | The fault tests cut no front-end off |
 | [LOG14](log14-first-run-on-a-new-machine.md) | A run of three checkpoints passed its limit of 70 s. It was not seen again |
