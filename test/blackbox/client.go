@@ -30,6 +30,7 @@ type client struct {
 	once            bool          // it never sends anything again
 	numbers         bool          // it repeats S3 requests, as an AWS SDK does
 	leavesOpen      bool          // it does not close a connection on which it has given up
+	keyExpired      bool          // so its retries may get 503 for two minutes (s3.md)
 
 	targets []*node // what it connects to, if not the front-ends' own addresses
 	conns   map[string]*conn
@@ -39,6 +40,9 @@ type client struct {
 }
 
 const persistence = 100 * time.Second // Shoal knows a resent call for two minutes
+
+// lastTry is how far beyond a client's persistence its last try may end, whatever its patience.
+const lastTry = 10 * time.Second
 
 func (r *run) client(name string) *client {
 	n := r.clients.Add(1)

@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -138,7 +140,7 @@ func snapshotStatements(r *run) {
 	r.up(shape{})
 	m := r.mountPath("mount", "")
 	r.amidSqualls(func(c *client) { c.readingSnapshots(m.process()) }, (*client).snapshotSpace, (*client).manySnapshots,
-		func(c *client) { c.largeClones(r.mountPath("unlocked", "").process()) })
+		func(c *client) { c.largeClones(r.mountPath("unlocked", "").process()) }, func(c *client) { c.backups(m) })
 }
 
 func (c *client) readingSnapshots(p process) {
@@ -315,6 +317,47 @@ func (c *client) largeClones(p process) {
 	c.comesTo("P141", "/chain", 20*second, 4*MiB+2, 6)
 }
 
+// backups runs the recipes of the last release's backup.md, which is AUDIT_RECIPES. Users still have them in their scripts.
+func (c *client) backups(m mount) {
+	c.project("saved")
+	page := string(must(os.ReadFile(os.Getenv("AUDIT_RECIPES"))))
+	recipe := func(name string) string {
+		return regexp.MustCompile("(?s)```sh " + name + "\n(.*?)```").FindStringSubmatch(page)[1]
+	}
+	run := func(script string, env ...string) (string, error) {
+		cmd := exec.Command("timeout", "100", "bash", "-c", script)
+		cmd.Env = append([]string{"PATH=" + c.file("bin") + ":" + os.Getenv("PATH"), "HOME=" + c.dir, "AWS_EC2_METADATA_DISABLED=true", "TOP=/saved", "CLUSTER=" + c.file("cluster.json"),
+			"PROJECT=" + m.dir + "/saved", "BACKUP=" + c.file("tars"), "RESTORED=" + c.file("untarred"), "ENDPOINT=http://" + c.frontends[0].ip + ":" + s3Port,
+			"AWS_ACCESS_KEY_ID=" + c.key.ID, "AWS_SECRET_ACCESS_KEY=" + c.key.Secret}, env...)
+		out, err := cmd.CombinedOutput()
+		return string(out), err
+	}
+	system("cd %s; mkdir bin tars objects; ln -s %s bin/shoal", c.dir, c.shoal)
+	last := ""
+	for i, change := range []string{
+		`mkdir -p d/e x; for n in a b d/c d/e/f x/y; do head -c 20000 /dev/urandom >$n; done; ln a hard; ln -s d/c soft`,
+		`echo more >>d/c; mv d/e moved; rm b; mkdir b; echo in >b/in; rm -r x; echo file >x; chmod 600 a`,
+		`touch -r a .when; echo same | dd of=a conv=notrunc status=none; touch -r .when a; rm -r b .when; echo back >b; mv moved d/e`} {
+		system("cd %s/saved; %s", m.dir, change)
+		next := fmt.Sprint("NEXT=v", i)
+		if must(run(recipe("snapshot"), next)); c.plant && i == 2 {
+			break
+		}
+		out, err := run(recipe("tar"), next)
+		c.expect("P145", err == nil, "the recipe for tar fails: %s", out)
+		out, err = run(recipe("rclone-remote")+recipe("rclone"), next, "LAST="+last, "BACKUP="+c.file("objects"))
+		c.expect("P147", err == nil, "the recipe for rclone fails: %s", out)
+		last = fmt.Sprint("v", i)
+	}
+	out, err := run(recipe("untar") + `diff -r --no-dereference "$RESTORED" "$PROJECT/.snapshot/v2"`)
+	c.expect("P145", err == nil, "the restored tree differs: %s", out)
+	out, err = run(`diff -r -x moved ~/objects "$PROJECT/.snapshot/v2" && ls ~/objects.replaced-*/x/y`)
+	c.expect("P147 P148", err == nil, "the copied keys differ: %s", out)
+	before := system("cksum %s/*.tar", c.file("tars"))
+	_, err = run(recipe("tar"), "NEXT=v2")
+	c.expect("P146", err != nil && before == system("cksum %s/*.tar", c.file("tars")), "a backup's name can be used twice")
+}
+
 func grantStatements(r *run) {
 	r.up(shape{})
 	r.amidSqualls((*client).prefixes, (*client).expiry, (*client).s3Details, (*client).lifecycles, (*client).lostRight, (*client).busyTimes)
@@ -375,6 +418,7 @@ func (c *client) expiry() {
 	each := func(promise string, codes ...string) {
 		for _, fe := range c.frontends {
 			intern := c.steady("intern").with(key).at(fe)
+			intern.keyExpired = codes != nil
 			intern.wants(promise, intern.ask("PUT", "brief/f", nil), codes...)
 		}
 	}

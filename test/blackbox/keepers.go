@@ -34,10 +34,11 @@ func (k *keeper) act(c *client) {
 	k.attempt([]func(){k.replicate, k.replicate, k.bringBack, k.find, k.compareSnapshots, k.compareSnapshots}[k.rng.IntN(6)])
 }
 
-// withStore requires a command to succeed. It is run again only if it says that the store, which drops connections, did not answer.
+// withStore requires a command to succeed. It is run again only if it says that the store, which drops connections, did not answer,
+// and had not begun on the packs of a copy: from then on it must wait for the store.
 func (c *client) withStore(promise string, args ...string) {
 	out, err := c.command(args...)
-	for try := 0; err != nil && strings.Contains(out, "the store does not answer") && try < 3; try++ {
+	for try := 0; err != nil && strings.Contains(out, "the store does not answer") && !strings.Contains(out, "/packs/") && try < 3; try++ {
 		out, err = c.command(args...)
 	}
 	c.expect(promise, err == nil, "this should succeed", c.last)
@@ -224,8 +225,10 @@ func keepers(r *run) {
 		l.spawn(k.client, 2, k.act)
 	}
 	l.churn()
-	time.Sleep(30 * second)
-	r.storms(m)
+	for range 2 {
+		time.Sleep(30 * second)
+		r.storms(m)
+	}
 	l.stop()
 	r.awaitHealthy("P35")
 	r.together(len(all), func(i int) {
@@ -244,14 +247,18 @@ func keepers(r *run) {
 	r.fsck()
 }
 
-// describeIn gives the attributes and the bytes of a path in a snapshot of the bucket, and apart from those its mtime.
+// describeIn gives the attributes and the bytes of a file in a snapshot of the bucket, and apart from those its mtime.
+// That is zero for anything but a regular file that could be read.
 func (c *client) describeIn(snapshot, p string) (string, time.Duration) {
 	e, err := c.walk(c.top, path.Join(".snapshot", snapshot, p))
+	var data []byte
+	if err == nil {
+		data, err = c.readAll(e.handle)
+	}
 	if err != nil {
 		return err.Error(), 0
 	}
-	data, _ := c.readAll(e.handle)
-	return fmt.Sprintf("{mode %o, size %d, bytes %x}", e.mode, e.size, md5.Sum(data)), time.Duration(e.mtime>>32)*second + time.Duration(uint32(e.mtime))
+	return fmt.Sprintf("{mode %o, owner %d, links %d, size %d, bytes %x}", e.mode, e.owner, e.links, e.size, md5.Sum(data)), time.Duration(e.mtime>>32)*second + time.Duration(uint32(e.mtime))
 }
 
 // schedule has the front-ends copy a busy project while they fail. Each copy counts as a read of all registers, at one instant.
@@ -295,7 +302,7 @@ func schedule(r *run) {
 						was, then := c.describeIn(previous, d.Path)
 						is, now := c.describeIn(name, d.Path)
 						exception := ""
-						if was == is && now != then && (now-then).Abs() <= second {
+						if was == is && then < now && now-then <= second {
 							exception = "X35"
 						}
 						c.expectDespite(exception, "P332 P334", false, "only the diff with --full has %v. It was %s, and is %s, with an mtime that is %v later", d, was, is, now-then, op)
@@ -320,19 +327,20 @@ func schedule(r *run) {
 	l.stop()
 	base.finish("P2")
 	r.expect("P342", system("grep -rl %s %s || true", storeSecret, r.logs) == "", "a log shows the store's key")
-	s.mend()
-	numbers, _ := c.listCopies(url)
+	var numbers []int
+	within(20*second, func() (ok bool) { numbers, ok = c.listCopies(url); return ok })
 	r.note("the schedule has made the copies %v", numbers)
 	r.expect("P341", len(numbers) >= 2, "the schedule has made the copies %v", numbers)
 	for _, n := range numbers {
 		to, p := fmt.Sprint("back", n), picture{}
-		c.succeeds("P339", "restore", url, "/"+to, "--copy", fmt.Sprint(unless(r.plant, n, numbers[len(numbers)-1])))
+		c.withStore("P339", "restore", url, "/"+to, "--copy", fmt.Sprint(unless(r.plant, n, numbers[len(numbers)-1])))
 		if e, err := c.lookup(r.root, to); err == nil && seen[n] != 0 && c.picture("P335", e.handle, "", p) {
 			op := c.begin(fmt.Sprint("copy ", n, " was made"))
 			op.Start, op.End, op.Outcome = max(added, lacked[n-1]), seen[n], acked
 			l.judge("P335", op, p, true)
 		}
 	}
+	s.mend() // so that only the damage can fail what follows
 	undo := s.spoil("audit/", unless(r.plant, 64*KiB, 1<<40))
 	out := c.fails("P338", "replicate", "verify", url)
 	c.expect("P338", strings.Contains(out, "damaged"), "verify does not say that the copy is damaged", c.last)

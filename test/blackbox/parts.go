@@ -31,7 +31,7 @@ var parts = []part{
 	{"copies", "load; copied and missing drives; status and tools", copies},
 	{"upgrade", "storms; load; from the last release, back again, and on", upgrade},
 	{"quotas", "load; held bytes, the trash and limits, statement by statement", quotaStatements},
-	{"frozen", "load; front-ends fail; docs/snapshots.md, statement by statement", snapshotStatements},
+	{"frozen", "load; front-ends fail; docs/snapshots.md, statement by statement; the last release's recipes for backups", snapshotStatements},
 	{"frontends", "load; front-ends killed, frozen for 0.2 to 15 s, and restarted", frontendsFail},
 	{"cutoff", "load; front-ends cut off from enclosures or clients, one way or both", cutOff},
 	{"hardware", "load; servers, an enclosure, and everything, killed and frozen", hardwareFails},

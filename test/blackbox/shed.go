@@ -58,7 +58,8 @@ func (c *client) writeAhead(h handle, data []byte, next func() *node) bool {
 		wire := c.encode(what, args)
 		open[c.xid] = call{c.begin("nfs " + what + ", sent ahead"), wire}
 	}
-	for began := c.now(); len(open) > 0; time.Sleep(10 * time.Millisecond) {
+	began := c.now()
+	for ; len(open) > 0; time.Sleep(10 * time.Millisecond) {
 		if !c.expect("P28 P35", c.now()-began < persistence, "a client that kept trying got no answer", c.last) {
 			return false
 		}
@@ -101,6 +102,7 @@ func (c *client) writeAhead(h handle, data []byte, next func() *node) bool {
 		}
 		<-sent
 	}
+	c.expect("P28 P35", c.now()-began < persistence+lastTry, "a client that kept trying got its answers too late", c.last)
 	return true
 }
 

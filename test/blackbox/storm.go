@@ -199,10 +199,11 @@ func (c *client) sdk(method, target string, body []byte, headers ...string) (r r
 	limit := persistence
 	for attempt, began := 1, c.now(); ; attempt++ {
 		r, err = c.s3(method, target, body, append(slices.Clone(headers), id, fmt.Sprintf("amz-sdk-request: attempt=%d; max=1000", attempt))...)
-		if answered(err, "503 ServiceUnavailable") { // s3.md: a key that has lost its right gets this for two minutes
+		if c.keyExpired && answered(err, "503 ServiceUnavailable") {
 			limit = 130 * second
 		}
 		if err != errNoAnswer && !busy(err) && !answered(err, "503 ServiceUnavailable") {
+			c.expect("P28 P35", c.now()-began < limit+lastTry, "an SDK that kept trying got its answer too late", c.last)
 			return r, err
 		} else if !c.expect("P28 P35", c.now()-began < limit, "an SDK that kept trying got no answer", c.last) {
 			return r, errNoAnswer
