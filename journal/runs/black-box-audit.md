@@ -112,7 +112,39 @@ Three small runs traced the two finds, and one run of `floating` had a build wit
 - **The audit's SDK cut its patience to 10 s after a first attempt.** On those limited links a part took 5 to 10 s on average, so one client failed fifteen attempts in a row. It now keeps the 25 s with which it began. The bound of 100 s on all attempts is unchanged.
 - **`keepers` took "the store does not answer" for a broken copy.** It now repeats `verify`, only on those words.
 
-The auditor made these changes to the checks, and those to `frozen` and `grants`. Nobody else has reviewed them yet.
+The auditor made these changes to the checks, and those to `frozen` and `grants`.
+
+## A second auditor's review of the changed checks
+
+The second auditor wrote neither Shoal nor the audit. Most of the checks had been wrong, but five changes had loosened more than was wrong. Those are mended.
+
+| Change | Was the check wrong? | Was the new one as strict? |
+|---|---|---|
+| `frozen`: no recipes | Only in where it found them. They are in the manual of 25d8cf4e, and the changelog tells users to keep their scripts | **No.** It now runs them from that manual, so P145 to P148 are checked again |
+| `grants`: P231 | Yes. The promise is that the host goes on working, not that the bucket is refused | Yes |
+| `grants`: 130 s | Yes, for an expired key | For that key it is stricter. But **every client got 130 s** after any `503 ServiceUnavailable`, also the ranks that `shed` refuses. Now only the expired key does |
+| The SDK's patience, and the ranks' 25 s | Yes. No promise bounds one attempt | **No.** The 100 s were looked at only after a failed attempt, so the latest answer that passed went from 110 s to 125 or 140 s. An answer after 110 s now fails |
+| `shed`: its conditions | Yes. The log of the front-end that did not stand aside has 43% withheld, and the manual asks for half. The other had idle fellows | Yes, and P307 and P309 had at first been only noted. Nothing tests the thresholds from close by |
+| `jobs` | It blamed the wrong promise for a real bug | Stricter: the same minute, and each command must succeed at once |
+| `keepers`: `verify` is repeated | Yes. A store that fails before the copy is found is reported at once, on purpose. That settles the lead above | **No.** It also excused a failure among the packs, and `schedule` mended its store before it restored, so no restore had to outlast a failing store. `keepers` had also lost one of its two rounds of storms. All three are put back |
+| `schedule`: DIFF2 is admitted | The check was right. The breach is still printed, and the exit status is 3 | **Too wide.** It excused an earlier mtime, another owner, and a file that could not be read. It no longer does. It still does not compare extended attributes |
+
+On b7e44182 with seed 103, the mended `frozen`, `schedule`, `grants` and `keepers` passed, with 54,612 operations and 176 faults.
+
+### The one breach in the power cuts on ten machines
+
+That run broke P28 and P35 in one of 238,706 operations, a WRITE. The fault was the checker's.
+
+| Time in the record | |
+|---|---|
+| 142.3 s | The WRITE is sent. All nodes lose their power at 144.1 s |
+| 152.3 to 154.9 s | Front-ends that are still joining accept and close 19 tries. That raises the client's patience from 10 to 160 s |
+| 155.2 s | The next try reaches a front-end that has served for 0.3 s, on capped disks |
+| 159.1 s | All nodes lose their power again, which resets no connection. Fourteen other NFS calls of that half second have no answer either |
+| 179.2 s | The last of those fourteen has been sent again, and answered |
+| 315.2 s | The client, which has no keep-alive, gives up its dead connection, and finds its 100 s spent |
+
+A try now lasts 60 s at most, as Linux's does. The 100 s stand, and the latest answer that can pass falls from 260 to 160 s. The second auditor checked that change.
 
 ## Can the new checks fail?
 
@@ -140,7 +172,15 @@ One sabotage of Shoal was tried: `podium.covers` always true, so that a lookup d
 |---|---|---|
 | Gone | 106 | |
 | Shows | 16 | Listed as open, or as beyond any server: EXPORT4, EXPORT6, LIMIT7, LOG4, LOG26, LOG30, NAMES3, PUB8, ROOM1, SUSPECT1, WEEK5, WEEK6, WEEK7 and WEEK9. LIMIT4's mounts with the old option itself. FLASH6's runs b52cb85 beside this build, which is no longer supported |
-| Could not decide | 7 | KEEPER1, KEEPER2 and LIMIT14 run the recipes that have left the manual. KEEPER5 starts from b52cb85, and its front-end did not serve. GIANT1 needs FROZEN2. HOARD3 got `EDQUOT` where it expected none, and LOG3's guest gave no answer for 100 s: neither was traced |
+| Could not decide | 7 | KEEPER1, KEEPER2 and LIMIT14 run the recipes that have left the manual. KEEPER5 starts from b52cb85, and its front-end did not serve. GIANT1 needs FROZEN2. HOARD3 got `EDQUOT` where it expected none, and LOG3's guest gave no answer for 100 s: see below |
+
+Five of those seven were then decided, on b7e44182:
+
+- **HOARD3 is gone.** Its set-up writes 101 MiB into a sparse file of 10 GiB, under a quota of 100 MiB. The fix refuses just that, once the front-end has learnt the file's length, so the script races with it.
+  As it stands it said "gone". Slowed by 50 ms a write, the set-up got `EDQUOT` after 2.7 s, and the rest of the script held.
+- **LOG3 shows,** in 9 files of 12, as the known issues admit. Its front-end runs in an emulator. On one core beside six busy loops the script again got no answer for 100 s,
+  and the guest's log said "too few enclosures answer promptly enough to tell the time". The first run kept no such log, but its cores were saturated.
+- **KEEPER1, KEEPER2 and LIMIT14 are gone,** with the recipes of 25d8cf4e's manual.
 
 ## What this does not show
 
