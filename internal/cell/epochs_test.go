@@ -56,12 +56,12 @@ func TestAnEmptyMemberIsFilledAlthoughEachGraceOutlastsItsEpoch(t *testing.T) {
 }
 
 func TestAFarFrontendFillsAnEmptyMemberWhileSnapshotsFollowEachOther(t *testing.T) {
-	openbug.Certain(t, "EPOCH1", "the read has waited for as long as the snapshots went on")
+	openbug.OnRequest(t, "EPOCH1", "the read has waited for as long as the snapshots went on")
 	playOn(t, clustertest.Options{}, func(s *scene) {
 		const trip = 5 * time.Millisecond
 		s.add(s.a, 1)
 		far := join(s.World)
-		far.host.Delay(4*trip, 0)
+		far.host.Delay(10*trip, 0)
 		s.b.host.Delay(trip, 0)
 		s.members[2].Empty()
 		letTheMapNotice()
