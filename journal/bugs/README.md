@@ -31,6 +31,7 @@ So are [THRONG2 and THRONG3](../design/standing-aside.md#what-another-tester-fou
 | `cluster` | [TOOL9](tool9-server-leads-to-a-copy.md) | A server that led to a copy of its enclosure split the map, and acked writes were lost | TOOL9 |
 | `cell`, `tree`, `txn` | [LIMIT11](limit11-page-may-go-back.md) | With three drives at fault, a page can go back | LIMIT11 |
 | `cell`, `tree`, `txn` | [THRONG1](throng1-chunk-parted-from-its-receipts.md) | Some writers of a hot chunk starve once a split has parted it from its receipts. It is open | THRONG1 |
+| `cell`, `tree`, `txn` | [EPOCH1](epoch1-epochs-starve-a-page.md) | Epochs that followed each other closely kept a page from getting its copy | EPOCH1 |
 | `stripe` | [LOG35](log35-no-strip-makes-way.md) | A full cluster may not finish its rebuild onto drives that are only just large enough. It is open | LOG35 |
 | `stripe` | [ROOM1](room1-full-hosts-never-clean.md) | Once the hosts are full, scattered deletes do not bring writing back | ROOM1 |
 | `stripe` | [ROOM2](room2-one-full-host-refuses-creates.md) | One full host of four made creates fail at random | ROOM2 |
@@ -115,6 +116,7 @@ So are [THRONG2 and THRONG3](../design/standing-aside.md#what-another-tester-fou
 | `fsck` | [LOG25](log25-lost-drives-called-beyond-repair.md) | Data on lost drives was called "damaged beyond repair" | LOG25 |
 | `fsck` | [RUDDER6](rudder6-damaged-paths-unnamed.md) | `fsck` leaves some damaged paths unnamed. It is open | RUDDER6 |
 | `fsck` | [WINCH2](winch2-sound-clones-are-named.md) | fsck names some sound clones of a damaged file. It is open | WINCH2 |
+| `importer` | [Imports](imports-that-succeeded-and-were-wrong.md) | Six ways in which `shoal import` succeeded with a wrong copy, and two gaps in catching up | IMPORT1, IMPORT2 |
 | `deploy` | [EDGE1](edge1-balancer-keeps-lost-clients.md) | Behind the shipped HAProxy, a request that its client gave up destroyed newer objects | EDGE1 |
 
 ## Closed
@@ -402,7 +404,7 @@ These were fixed, or shown to be [beyond any server](../../docs/promises.md#what
 
 | ID | What went wrong |
 |---|---|
-| [TALLY1](tally1-change-during-a-slow-count.md) | A project's usage stayed wrong after a slow round of counts |
+| [TALLY3](tally3-change-during-a-slow-count.md) | A project's usage stayed wrong after a slow round of counts |
 | [TALLY2](tally2-adoption-is-not-resumed.md) | A project stayed "counting" for as long as front-ends kept dying |
 | [ADMIN4](admin4-file-leaves-its-project.md) | A file stopped counting when its name outside the project was renamed |
 | [ADMIN7](admin7-upload-before-its-project.md) | An upload that was begun before `project add` had no quota |
@@ -723,7 +725,6 @@ These were fixed, or shown to be [beyond any server](../../docs/promises.md#what
 | [SIZE4, OPS7](size4-smaller-replacement-drive.md) | A replacement that was smaller than the failed drive was never rebuilt |
 | [SPOUT1](spout1-stalled-log.md) | A node hung while nobody read its log |
 | [TOOL5](tool5-upgrade-loop.md) | The documented upgrade loop passed an enclosure that did not start, and took out the next |
-| [Imports](imports-that-succeeded-and-were-wrong.md) | Five ways in which `shoal import` succeeded with a wrong copy |
 
 ### `deploy`, the examples and the backup recipes
 
@@ -759,6 +760,7 @@ These were fixed, or shown to be [beyond any server](../../docs/promises.md#what
 | [CI1](ci1-seeds-did-not-repeat.md) | A seed of the simulation did not always repeat, so CI failed on unchanged code |
 | [CI2](ci2-a-busy-host.md) | CI failed on a busy host, with code that had passed it |
 | [CI3](ci3-two-tests-failed-by-chance.md) | Two tests failed by chance |
+| [CI4](ci4-a-slow-time-zone.md) | A slow read of the time zone made a seed of the simulation tell another story |
 | [FREEZE1](freeze1-mount-tests-hang-as-a-whole.md) | The tests of the mount could hang as a whole, and Go's time-out with them |
 | [KNOWN13, MOUNT12](known13-the-cut-did-nothing.md) | The fault tests cut no front-end off |
 | [LOG14](log14-first-run-on-a-new-machine.md) | A run of three checkpoints passed its limit of 70 s. It was not seen again |
