@@ -20,3 +20,5 @@ What do pacing the writes, and a window of 48, gain where the clients' hosts wit
 
 **The questions.** Over three turns, is the median stall within 1.5 times the limit, and the worst within twice, through each interface? Also with uneven clients, and within 2.5 times with two faults at the peak?
 How many files, lookups and samples a second do 20 and 80 front-ends serve, beside a bare relay?
+
+The pool had no 128 machines to lend then. So the 80 front-ends shared 40 machines of six cores, and the rest was as before.
