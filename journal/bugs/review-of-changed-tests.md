@@ -25,4 +25,4 @@ No seed was changed, and no fault was dropped from the simulation.
 | Test | The change | Verdict |
 |---|---|---|
 | `ATeamThatHasTooMuchMetadataCanDeleteAndThenGoOn` | It accepts either refusal for its second team | **Weaker. Mended** by [a test of its own](../design/metadata-quotas.md#what-a-review-found) |
-| `ALimitOfBandwidthFailsNoSave` | It lost its mark, and needs `-low-limits` | Stricter: it keeps its workload, and adds a lower limit. CI did not run it when it was marked either, and has only the fix's quick test in `internal/nfs/rpc`. It was not run again |
+| `ALimitOfBandwidthFailsNoSave` | It lost its mark, and is now `BenchmarkSavesUnderALowLimit` | Stricter: it keeps its workload, and adds a lower limit. CI did not run it when it was marked either, and has only the fix's quick test in `internal/nfs/rpc`. It has since passed at both limits |

@@ -18,6 +18,6 @@ A change that is refused on a connection in doubt still has that closed.
 | ...hang-ups, in the run whose log was read | 1, and then the EIO | 0 |
 | 6 files of 11 MiB: hang-ups in one run | 5 | 0 |
 
-**Tests.** `AClientThatDatesItsCallsKeepsAConnectionThatStaysInDoubt` in `internal/nfs/rpc` fails every time without the fix. `BenchmarkSavesUnderALowLimit` in `test/mount` has the slow workload, and fails if a save does.
+**Tests.** `AClientThatDatesItsCallsKeepsAConnectionThatStaysInDoubt` in `internal/nfs/rpc` fails every time without the fix. `BenchmarkSavesUnderALowLimit` in `test/mount` has the slow workload, and fails if a save does. It passed at both limits, in 387 and 514 s.
 
 **What is left** is MOUNT5: a connection that breaks for another reason, while its calls have over 110 s still to wait. To pace the mount before it sends would end that, and was not built.
