@@ -12,6 +12,8 @@ They check 48 of those. Up to seven parts ran at once on eight cores, which were
 
 A lead: one connection that the store drops at a command's first request ends `replicate copies` or `verify` at once, with "the store does not answer". The manual says that a restore waits five minutes for a store that stops answering. A restore was not seen to fail so.
 
+[The last runs, on the final build,](#the-final-build) lost nothing either. They had two more failures, both in a cluster that was full.
+
 ## Which audit was extended
 
 | | `scripts/audit.sh` | The black-box audit |
@@ -123,13 +125,14 @@ The second auditor wrote neither Shoal nor the audit. Most of the checks had bee
 | `frozen`: no recipes | Only in where it found them. They are in the manual of 25d8cf4e, and the changelog tells users to keep their scripts | **No.** It now runs them from that manual, so P145 to P148 are checked again |
 | `grants`: P231 | Yes. The promise is that the host goes on working, not that the bucket is refused | Yes |
 | `grants`: 130 s | Yes, for an expired key | For that key it is stricter. But **every client got 130 s** after any `503 ServiceUnavailable`, also the ranks that `shed` refuses. Now only the expired key does |
-| The SDK's patience, and the ranks' 25 s | Yes. No promise bounds one attempt | **No.** The 100 s were looked at only after a failed attempt, so the latest answer that passed went from 110 s to 125 or 140 s. An answer after 110 s now fails |
+| The SDK's patience, and the ranks' 25 s | Yes. No promise bounds one attempt. But the links were not the cause of its failure: [the flash was full](#shed-with-seed-106-parts-starve-on-full-flash) | **No.** The 100 s were looked at only after a failed attempt, so the latest answer that passed went from 110 s to 125 or 140 s. An answer after 110 s now fails |
 | `shed`: its conditions | Yes. The log of the front-end that did not stand aside has 43% withheld, and the manual asks for half. The other had idle fellows | Yes, and P307 and P309 had at first been only noted. Nothing tests the thresholds from close by |
 | `jobs` | It blamed the wrong promise for a real bug | Stricter: the same minute, and each command must succeed at once |
 | `keepers`: `verify` is repeated | Yes. A store that fails before the copy is found is reported at once, on purpose. That settles the lead above | **No.** It also excused a failure among the packs, and `schedule` mended its store before it restored, so no restore had to outlast a failing store. `keepers` had also lost one of its two rounds of storms. All three are put back |
 | `schedule`: DIFF2 is admitted | The check was right. The breach is still printed, and the exit status is 3 | **Too wide.** It excused an earlier mtime, another owner, and a file that could not be read. It no longer does. It still does not compare extended attributes |
 
 On b7e44182 with seed 103, the mended `frozen`, `schedule`, `grants` and `keepers` passed, with 54,612 operations and 176 faults.
+With `AUDIT_PLANT=1`, `frozen` and `schedule` reported P145 to P148, the missed changes and the wrong copy. The mends themselves have had no reviewer.
 
 ### The one breach in the power cuts on ten machines
 
@@ -181,6 +184,54 @@ Five of those seven were then decided, on b7e44182:
 - **LOG3 shows,** in 9 files of 12, as the known issues admit. Its front-end runs in an emulator. On one core beside six busy loops the script again got no answer for 100 s,
   and the guest's log said "too few enclosures answer promptly enough to tell the time". The first run kept no such log, but its cores were saturated.
 - **KEEPER1, KEEPER2 and LIMIT14 are gone,** with the recipes of 25d8cf4e's manual.
+
+## The final build
+
+The second auditor ran these on f9d8a48f, whose program is that of e53a0cb0, on 32 cores. Sixteen parts or scripts ran at once, and each run began as the last one drained.
+During the audits the load average was mostly between 200 and 390, and at most 50 GiB of memory were in use.
+
+| Run | Took | Size | Outcome |
+|---|---|---|---|
+| The simulation, from seed 110,000,000 | 116 s | 10,000 seeds | Passed |
+| The audit, seed 105 | 511 s | 45 parts, 958,538 operations (34,692 of unknown outcome), 1,411 faults, 298 promises | Passed |
+| The audit, seed 106, with TLS | 499 s | 45 parts, 919,209 operations (38,480), 1,317 faults, 298 promises | **Failed:** P28 and P35 in `shed`. The other 44 parts passed |
+| The scripts of the review's bugs | 426 s | 131 scripts | 107 gone, 18 show, 6 could not decide. **ROOM3 is new among those that show** |
+
+Neither audit met an admitted breach, DIFF2 included. The other scripts that show are the sixteen of the earlier run, and LOG3.
+
+| Verdict | Scripts |
+|---|---|
+| Shows | EXPORT4, EXPORT6, FLASH6, LIMIT4, LIMIT7, LOG3, LOG4, LOG26, LOG30, NAMES3, PUB8, ROOM1, **ROOM3**, SUSPECT1, WEEK5, WEEK6, WEEK7 and WEEK9 |
+| Could not decide, and then gone | KEEPER1, KEEPER2 and LIMIT14, with the recipes of 25d8cf4e. HOARD3, with a set-up that accepts `EDQUOT` |
+| Could not decide | KEEPER5 and GIANT1, as before |
+
+### `shed` with seed 106: parts starve on full flash
+
+Three ranks each had a part of 5 MiB shed. They sent it four more times to the same front-end, and got no answer in 25 s each time. The front-end had mostly received the whole body.
+
+The first guesses were the shedding, and the overloaded machine. But all five front-ends had slowed at once, at about 35 s, and so they had in every run of this part since its ranks stopped pausing.
+Two more runs with seed 106, in a copy of the part that also saved `shoal status`, found why:
+
+| Run | Flash for data | Before 30 s | After 40 s | Attempts that timed out | The slowest part |
+|---|---|---|---|---|---|
+| The audit, seed 105 | 1.7 GiB | 62 MB/s | 9 to 19 MB/s | 11 | 65 s |
+| The audit, seed 106 | 1.7 GiB | 63 MB/s | 8 to 16 MB/s | 26 | No answer in 102 s |
+| The copy | 1.7 GiB: 98% full at 35 s, and then 100% | 64 MB/s | 10 to 24 MB/s | 14 | 47 s |
+| The copy, with larger drives | 7.1 GiB: full only at the end | 68 MB/s | 55 to 79 MB/s | 0 | 13 s |
+
+So the part fills its cluster by accident, and writers then wait for the cleaner, which reads through the same limited links. Status said `SPACE_FULL`, with 73 requests waiting for a claim of space.
+The manual allows a wait of 30 s before a 507, and these clients gave up after 25. No writer got a 507 or `NOSPC` in either audit's run.
+Three other parts lasted 42 to 47 s in their front-ends, after their clients had left, so the 30 s may not bound a whole request. That was not traced.
+
+The run stands as failed, and the part is unchanged: a client that retried did not get through. The known issues have it as DEARTH1. It deserves two successors, one with room, and one on full flash with clients that wait for over 30 s.
+
+### ROOM3: a restore can still spend a small reserve
+
+Clients were refused at 85% of the metadata, and `shoal trash restore` was let in all the same. In 2 s it restored 9,211 files, and went from 1,154 pages to 1,344. A delete and a truncation in another project then got `ENOSPC`, which breaks P33.
+
+Four more runs on the final build, at 1,168 to 1,172 pages, and three on 25d8cf4e, at 1,158 to 1,161, refused the restore. Little else ran by then. So it showed in one run of five on this build, and whether 25d8cf4e has it is not known.
+By reading, the cluster had fallen just below the limit again, and the restore went by that one measure for 2 s. [The fix's entry](../bugs/room3-restore-spends-the-reserve.md) names that remainder, but the manual did not.
+It needs a reserve that a restore can fill in 2 s: here about 200 pages. A restore that also measured after so many files would close it.
 
 ## What this does not show
 
