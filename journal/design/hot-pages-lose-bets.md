@@ -4,7 +4,7 @@
 
 ## The problem
 
-`shoal bench replace` has 16 clients put files under one name. On the default cluster, of 3 front-ends over 4 enclosures, it was [the worst loss against 25d8cf4e](../runs/in-turn-on-32-cores.md).
+`shoal bench replace` has 16 clients put files under one name. On the default cluster, of 3 front-ends over 4 enclosures, it was [the worst loss against 25d8cf4e](../runs/final-build-on-32-cores.md).
 S3 and NFS had lost a seventh to a fifth of their rates, and the slowest PUT took 0.35 to 0.9 s in place of 0.16 to 0.4. Through 8 of 80 front-ends nothing was lost.
 
 Counts showed as many swaps, conflicts and retries as before, but 36 messages for a PUT in place of 23. So the time went in reading.

@@ -45,6 +45,7 @@ Measurements and audits, each of the build that it names. [Performance](../../do
 | [audit-of-columns](audit-of-columns.md) | 205 promises checked under faults, with masked stripes, on ec8ec184 and e52bb400 |
 | [one-copy-under-faults](one-copy-under-faults.md) | No old answer under splits and pauses. Three enclosures that die at once now stop all requests |
 | [in-turn-on-32-cores](in-turn-on-32-cores.md) | Against 25d8cf4e, mounts save 2.7 times as fast and S3 a tenth faster. NFS is level, but its small writes and its samples have lost |
+| [final-build-on-32-cores](final-build-on-32-cores.md) | Every workload in turn with 25d8cf4e, the losses that are left, and the main job beside Ceph |
 | [figures-of-earlier-builds](figures-of-earlier-builds.md) | Tables that the manual once had: one node alone, peers, uneven links, faults, cold lookups, and the cost of a byte |
 | [last-runs-at-the-whole-size](last-runs-at-the-whole-size.md) | Faults at the peak, and the final build in turn with 25d8cf4e |
 | [black-box-audit](black-box-audit.md) | What is new since 25d8cf4e, checked from outside: no loss, a job that nobody resumed, and a diff that misses an mtime |
