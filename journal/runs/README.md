@@ -47,6 +47,6 @@ Measurements and audits, each of the build that it names. [Performance](../../do
 | [in-turn-on-32-cores](in-turn-on-32-cores.md) | Against 25d8cf4e, mounts save 2.7 times as fast and S3 a tenth faster. NFS is level, but its small writes and its samples have lost |
 | [final-build-on-32-cores](final-build-on-32-cores.md) | Every workload in turn with 25d8cf4e, the losses that are left, and the main job beside Ceph |
 | [figures-of-earlier-builds](figures-of-earlier-builds.md) | Tables that the manual once had: one node alone, peers, uneven links, faults, cold lookups, and the cost of a byte |
-| [last-runs-at-the-whole-size](last-runs-at-the-whole-size.md) | Faults at the peak, and the final build in turn with 25d8cf4e |
+| [last-runs-at-the-whole-size](last-runs-at-the-whole-size.md) | Over three turns, the final build's stall is 1.7 to 2.3 times the limit, and 25d8cf4e's 2.2 to 5. Faults, uneven clients, small requests and power cuts |
 | [black-box-audit](black-box-audit.md) | What is new since 25d8cf4e, checked from outside: no loss, a job that nobody resumed, and a diff that misses an mtime |
 | [upgrade-from-25d8cf4e](upgrade-from-25d8cf4e.md) | Rolling upgrades with mounts, snapshots and kills, and restacking beside old front-ends, lost nothing |
